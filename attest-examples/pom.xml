@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.attest</groupId>
+    <artifactId>attest-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>attest-examples</artifactId>
+  <description>Short example applications.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.attest</groupId>
+      <artifactId>attest-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
+      <artifactId>attest-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

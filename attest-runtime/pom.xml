@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.attest</groupId>
+    <artifactId>attest-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>attest-runtime</artifactId>
+  <description>The public API and the worker runtime.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.attest</groupId>
+      <artifactId>attest-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
