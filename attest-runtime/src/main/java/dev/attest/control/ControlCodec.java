@@ -1,0 +1,127 @@
+package dev.attest.control;
+
+import dev.attest.control.ControlRecord.Beacon;
+import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlRecord.Halt;
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.PinnedTopic;
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.UnsupportedFormatException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The bytes of control records. A key is UTF-8 text. A value is a format version byte, a type byte, and the record's
+ * components in declaration order as {@link WireWriter} writes them.
+ */
+public final class ControlCodec {
+    private static final int FORMAT_VERSION = 1;
+    private static final int CLAIM = 1;
+    private static final int PLACEMENT = 2;
+    private static final int HALT = 3;
+    private static final int BEACON = 4;
+    private static final int IDENTITY = 5;
+
+    private ControlCodec() {}
+
+    public static byte[] encodeKey(ControlRecord record) {
+        String key;
+        if (record instanceof Claim claim) {
+            key = "claim/" + claim.partition() + "/" + claim.nonce();
+        } else if (record instanceof Placement placement) {
+            key = "placement/" + placement.partition();
+        } else if (record instanceof Halt halt) {
+            key = "halt/" + halt.partition();
+        } else if (record instanceof Beacon) {
+            key = "beacon";
+        } else {
+            // Keyed by content: compaction merges equal identities and keeps conflicting ones.
+            key = "identity/" + UUID.nameUUIDFromBytes(encodeValue(record));
+        }
+        return key.getBytes(StandardCharsets.UTF_8);
+    }
+
+    public static byte[] encodeValue(ControlRecord record) {
+        WireWriter writer = new WireWriter(FORMAT_VERSION);
+        if (record instanceof Claim claim) {
+            writer.writeLong(CLAIM)
+                    .writeLong(claim.partition())
+                    .writeUuid(claim.nonce())
+                    .writeUuid(claim.sessionId())
+                    .writeWorker(claim.worker())
+                    .writeLong(claim.placementOffset());
+        } else if (record instanceof Placement placement) {
+            writer.writeLong(PLACEMENT)
+                    .writeLong(placement.partition())
+                    .writeList(Stream.ofNullable(placement.owner()).toList(), writer::writeWorker)
+                    .writeList(placement.standbys(), writer::writeWorker)
+                    .writeList(placement.revokedClaims(), writer::writeLong);
+        } else if (record instanceof Halt halt) {
+            writer.writeLong(HALT).writeLong(halt.partition()).writeString(halt.reason());
+        } else if (record instanceof Beacon beacon) {
+            writer.writeLong(BEACON).writeBytes(beacon.payload());
+        } else if (record instanceof Identity identity) {
+            writer.writeLong(IDENTITY)
+                    .writeString(identity.clusterId())
+                    .writeList(
+                            identity.topics().entrySet(),
+                            topic -> writer.writeString(topic.getKey())
+                                    .writeUuid(topic.getValue().id())
+                                    .writeLong(topic.getValue().partitionCount()))
+                    .writeList(
+                            identity.stores().entrySet(),
+                            store -> writer.writeString(store.getKey()).writeEnum(store.getValue()));
+        }
+        return writer.toByteArray();
+    }
+
+    /**
+     * Decodes a record value.
+     *
+     * @throws CorruptionException if it is malformed
+     * @throws UnsupportedFormatException if its format version is newer than this release
+     */
+    public static ControlRecord decodeValue(byte[] value) {
+        WireReader reader = new WireReader("control record", value, FORMAT_VERSION);
+        int type = reader.readCount();
+        ControlRecord record = switch (type) {
+            case CLAIM ->
+                new Claim(
+                        reader.readCount(),
+                        reader.readUuid(),
+                        reader.readUuid(),
+                        reader.readWorker(),
+                        reader.readLong());
+            case PLACEMENT ->
+                new Placement(
+                        reader.readCount(),
+                        reader.readList(reader::readWorker).stream().findFirst().orElse(null),
+                        reader.readList(reader::readWorker),
+                        reader.readList(reader::readLong));
+            case HALT -> new Halt(reader.readCount(), reader.readString());
+            case BEACON -> new Beacon(reader.readBytes());
+            case IDENTITY ->
+                new Identity(
+                        reader.readString(),
+                        readMap(reader, () -> new PinnedTopic(reader.readUuid(), reader.readCount())),
+                        readMap(reader, () -> reader.readEnum(StoreDefinition.Kind.class)));
+            default -> throw new CorruptionException("control record has unknown type " + type);
+        };
+        reader.checkEnd();
+        return record;
+    }
+
+    private static <V> SortedMap<String, V> readMap(WireReader reader, Supplier<V> readValue) {
+        SortedMap<String, V> map = new TreeMap<>();
+        reader.readList(() -> Map.entry(reader.readString(), readValue.get()))
+                .forEach(entry -> map.put(entry.getKey(), entry.getValue()));
+        return map;
+    }
+}

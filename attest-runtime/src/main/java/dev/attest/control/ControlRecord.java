@@ -1,0 +1,42 @@
+package dev.attest.control;
+
+import dev.attest.store.StoreDefinition;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The value of a record on the compacted control topic. {@link ControlCodec} gives each its key. */
+public sealed interface ControlRecord {
+    /** A session's claim on a task. {@code nonce} makes the key unique to one append attempt. */
+    record Claim(int partition, UUID nonce, UUID sessionId, WorkerId worker, long placementOffset)
+            implements ControlRecord {}
+
+    /**
+     * The coordinator's decision for one task; the latest one counts.
+     *
+     * <p>The owner claims as soon as every live claim of another worker is tombstoned or in {@code revokedClaims}, and
+     * then restores whatever it lacks. Any other worker that holds a claim releases it. A worker that is not named
+     * closes its copy and keeps the files.
+     *
+     * @param standbys the workers that keep a copy up to date, targets of planned moves included
+     * @param revokedClaims the offsets of the claims whose sessions the owner may fence
+     */
+    record Placement(int partition, @Nullable WorkerId owner, List<WorkerId> standbys, List<Long> revokedClaims)
+            implements ControlRecord {}
+
+    /** A finding against the log. It stops every copy of the task until an operator writes its tombstone. */
+    record Halt(int partition, String reason) implements ControlRecord {}
+
+    /** The coordinator's sign of life; the latest one counts. The placement package defines {@code payload}. */
+    @SuppressWarnings("ArrayRecordComponent") // Beacons are never compared.
+    record Beacon(byte[] payload) implements ControlRecord {}
+
+    /** Pins the cluster, the topics and the store kinds. Every live identity record binds every worker. */
+    record Identity(
+            String clusterId, SortedMap<String, PinnedTopic> topics, SortedMap<String, StoreDefinition.Kind> stores)
+            implements ControlRecord {}
+
+    /** A topic as an {@link Identity} pins it. */
+    record PinnedTopic(UUID id, int partitionCount) {}
+}

@@ -1,0 +1,18 @@
+package dev.attest.control;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The control topic, as far as this process has read it. Thread-safe. */
+public interface ControlView {
+    /** Returns the offset after the last record read. Values read after this call reflect at least that prefix. */
+    long getPosition();
+
+    /** Returns the same instance until a record changes the task. */
+    TaskControl getTask(int partition);
+
+    @Nullable
+    Logged<ControlRecord.Beacon> getBeacon();
+
+    List<ControlRecord.Identity> getIdentities();
+}

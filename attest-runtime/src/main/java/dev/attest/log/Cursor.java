@@ -1,0 +1,30 @@
+package dev.attest.log;
+
+import dev.attest.store.InputPosition;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The committed records of one partition, in order. One thread at a time calls it. */
+public interface Cursor extends AutoCloseable {
+    /**
+     * Committed records and the position after them. The list is empty when only markers or aborted records were read.
+     */
+    record Batch(List<ConsumerRecord<byte[], byte[]>> records, InputPosition next) {}
+
+    /**
+     * Returns the next fetched batch, or null if there is none now. Transient errors are retried internally. A cursor
+     * that is not polled stops fetching and does not delay other cursors.
+     *
+     * @throws PositionLostException after the batches before the lost position
+     * @throws LogException if the partition cannot be read, for example for lack of authorisation
+     */
+    @Nullable
+    Batch poll();
+
+    /** Returns the last stable offset as of the latest fetch, or -1 before the first one. */
+    long getEndOffset();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,48 @@
+package dev.attest.log;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka, for one application. Thread-safe. No method blocks; futures complete on any thread, exceptionally with a
+ * {@link LogException}, and always within a bounded time unless the method says otherwise.
+ */
+public interface Log extends AutoCloseable {
+    /**
+     * Appends one record outside any transaction and returns its offset. The log holds it at most once. After a
+     * failure it can be present, absent or still arrive later. An append is not delayed by appends to other topics.
+     */
+    CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value);
+
+    /** Opens a {@code read_committed} reader with its own connections. */
+    LogReader openReader(LogReader.Purpose purpose);
+
+    /** Initialises the session's transactional ID, which was never used before, exactly once. */
+    CompletableFuture<TransactionWriter> openWriter(UUID sessionId);
+
+    /** Completes once the session can never commit again and its open transaction, if any, is decided. */
+    CompletableFuture<Void> fence(UUID sessionId);
+
+    /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
+    CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
+
+    /** Moves the log start of {@code partition} up to {@code offset}. */
+    CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset);
+
+    /** Describes those of {@code topics} that exist. */
+    CompletableFuture<LogDescription> describeTopics(List<String> topics);
+
+    /** Returns a message for each broker or topic setting that would break a promise, naming the setting. */
+    CompletableFuture<List<String>> findUnsafeSettings();
+
+    /** Copies input offsets to the application's consumer group, for lag tools. Best effort; never read back. */
+    void publishOffsets(Map<TopicPartition, Long> offsets);
+
+    /** Also closes all readers and writers. */
+    @Override
+    void close();
+}

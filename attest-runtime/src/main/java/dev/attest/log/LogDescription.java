@@ -1,0 +1,20 @@
+package dev.attest.log;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+
+/** The cluster ID and the existing topics, by name. */
+public record LogDescription(String clusterId, SortedMap<String, Topic> topics) {
+    /**
+     * One topic.
+     *
+     * @param leaders the leader's broker ID for each partition, or -1
+     * @param maxRecordBytes the largest sum of key, value and header bytes that a writer can send in one record
+     */
+    public record Topic(UUID id, List<Integer> leaders, int maxRecordBytes) {
+        public int getPartitionCount() {
+            return leaders.size();
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package dev.attest.log;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The topics of one application.
+ *
+ * @param inputs the co-partitioned topics that tasks read, repartition topics included
+ * @param outputs the topics that tasks write, repartition and dead-letter topics included
+ * @param managed those inputs that the application creates itself, with one partition per task
+ */
+public record Topics(String applicationId, List<String> inputs, List<String> outputs, List<String> managed) {
+    public String getChangelog() {
+        return applicationId + "-changelog";
+    }
+
+    public TopicPartition getControl() {
+        return new TopicPartition(applicationId + "-control", 0);
+    }
+
+    public TopicPartition getHeartbeat() {
+        return new TopicPartition(applicationId + "-heartbeat", 0);
+    }
+
+    /** Returns every topic name once, in a stable order. */
+    public List<String> listAll() {
+        return Stream.of(
+                        inputs,
+                        outputs,
+                        List.of(
+                                getChangelog(),
+                                getControl().topic(),
+                                getHeartbeat().topic()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,26 @@
+package dev.attest.runtime;
+
+/**
+ * The settings of one worker's runtime.
+ *
+ * @param workerName shown in status output; need not be unique
+ * @param zone the failure domain, or empty
+ * @param writeBufferBytes the staged state and output of one thread at which it commits early, or waits
+ * @param failureTimeoutMs the heartbeat silence after which a worker's tasks move
+ * @param progressTimeoutMs the time without a commit or a processing step after which a live worker's tasks move
+ * @param truncationDelayMs the time that the changelog keeps commits which a rebuild no longer needs
+ * @param logCheckIntervalMs the interval of the checks on topic identities and broker settings
+ */
+public record WorkerSettings(
+        String applicationId,
+        String workerName,
+        String zone,
+        int threadCount,
+        int standbyCount,
+        long commitIntervalMs,
+        long writeBufferBytes,
+        long heartbeatIntervalMs,
+        long failureTimeoutMs,
+        long progressTimeoutMs,
+        long truncationDelayMs,
+        long logCheckIntervalMs) {}

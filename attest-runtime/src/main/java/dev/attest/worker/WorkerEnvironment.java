@@ -1,0 +1,15 @@
+package dev.attest.worker;
+
+import dev.attest.log.Log;
+import dev.attest.runtime.Clock;
+import dev.attest.store.StateDirectory;
+import dev.attest.task.WorkerListener;
+import java.util.random.RandomGenerator;
+
+/** Everything outside the runtime's state machines. The caller closes {@code log} and {@code directory}. */
+public record WorkerEnvironment(
+        Log log,
+        StateDirectory directory,
+        Clock clock,
+        RandomGenerator.SplittableGenerator random,
+        WorkerListener listener) {}

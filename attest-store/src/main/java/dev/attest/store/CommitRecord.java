@@ -1,0 +1,11 @@
+package dev.attest.store;
+
+import java.util.List;
+
+/** One task's share of one transaction: a link of the hash chain that carries the changes of all its stores. */
+public interface CommitRecord {
+    CommitHeader getHeader();
+
+    /** Returns the changelog record values, in order, each of at most {@code maxPartBytes}. */
+    List<byte[]> encodeParts(int maxPartBytes);
+}

@@ -1,0 +1,13 @@
+package dev.attest.store;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a key-value store. Returned arrays must not be modified. */
+public interface KeyValueReader {
+    byte @Nullable [] get(byte[] key);
+
+    /** Returns the first {@code limit} entries with {@code from <= key < to} in unsigned byte order; null is unbounded. */
+    List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit);
+}

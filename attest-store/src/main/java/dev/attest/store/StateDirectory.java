@@ -1,0 +1,19 @@
+package dev.attest.store;
+
+import java.util.List;
+import java.util.UUID;
+
+/** The locked directory of one application on one worker, with the memory budget that its tasks share. Thread-safe. */
+public interface StateDirectory extends AutoCloseable {
+    /** Returns a random ID that is created with the directory and survives restarts. */
+    UUID getDirectoryId();
+
+    /** Returns the partitions that have a task directory with a manifest, in ascending order. */
+    List<Integer> listPartitions();
+
+    /** Opens one task in O(files). Deletes nothing but files that the manifest, if valid or absent, does not name. */
+    TaskStore openTask(TaskIdentity identity);
+
+    @Override
+    void close();
+}

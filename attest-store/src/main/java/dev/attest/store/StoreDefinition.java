@@ -1,0 +1,14 @@
+package dev.attest.store;
+
+/**
+ * One named store of a task.
+ *
+ * @param windowSeconds the window of a {@link Kind#WINDOWED_SET}; 0 for {@link Kind#KEY_VALUE}
+ */
+public record StoreDefinition(String name, Kind kind, long windowSeconds) {
+    /** The data model of a store. */
+    public enum Kind {
+        KEY_VALUE,
+        WINDOWED_SET
+    }
+}

@@ -1,0 +1,62 @@
+package dev.attest.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed state of all stores of one task. Self-describing: it holds whatever stores its commit records name.
+ *
+ * <p>One thread at a time calls it, and no call waits for background work except {@link #close}, which may only wait
+ * for a job that is already executing. After any {@link StoreException} only {@link #wipe} and {@link #close} are
+ * allowed.
+ */
+public interface TaskStore extends AutoCloseable {
+    /** Returns the finding at open. Unless it is intact or absent, only {@link #wipe} and {@link #close} are allowed. */
+    Evidence getEvidence();
+
+    /** Returns the last applied commit, or null if the store is empty. */
+    @Nullable
+    CommitPoint getLastCommit();
+
+    /** Returns the commit that the durable manifest names, or null if there is none. */
+    @Nullable
+    CommitPoint getDurableCommit();
+
+    /** Returns whether the first applied commit is at or below the last commit's rebuild start. True when empty. */
+    boolean isComplete();
+
+    /**
+     * The only write method. An empty store accepts any record as its base; otherwise the record must be the child of
+     * the last commit. Drops the sealed layer of the write buffer that produced the record.
+     */
+    void apply(CommittedRecord record);
+
+    /** Returns whether the caller must stop adding data until background work has freed memory. */
+    boolean isBackpressured();
+
+    /** Installs finished background work, rethrows its failure, and starts checkpoints, merges and scrubbing when due. */
+    void runMaintenance(long nowMs);
+
+    /** Starts a checkpoint of the last commit as soon as possible; {@link #getDurableCommit} shows its completion. */
+    void requestCheckpoint();
+
+    /**
+     * Opens an empty write buffer on a complete store, verifies what a rebuild can verify, and invalidates any earlier
+     * buffer. A definition that the state lacks is a new, empty store.
+     *
+     * @throws UnsupportedFormatException if the state has a store that {@code definitions} lacks or gives another kind
+     */
+    WriteBuffer openWriteBuffer(List<StoreDefinition> definitions);
+
+    /** Returns a view of the last commit that excludes the write buffer. Valid until the next call on this store. */
+    StateReader readCommitted();
+
+    long getDiskBytes();
+
+    /** Durably revokes the manifest, then deletes the files. The store is then empty and usable. */
+    void wipe();
+
+    /** Releases memory and descriptors without a checkpoint. Never throws. */
+    @Override
+    void close();
+}

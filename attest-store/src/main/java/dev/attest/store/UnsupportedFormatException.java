@@ -1,0 +1,8 @@
+package dev.attest.store;
+
+/** Data that this release or this application's store definitions cannot use. It must be kept. */
+public final class UnsupportedFormatException extends StoreException {
+    public UnsupportedFormatException(String message) {
+        super(message, null);
+    }
+}

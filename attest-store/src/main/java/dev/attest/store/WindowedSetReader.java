@@ -1,0 +1,10 @@
+package dev.attest.store;
+
+/** Reads a set of (key, member) pairs that expire. Keys repeat; members, such as IDs, mostly do not. */
+public interface WindowedSetReader {
+    /**
+     * Returns whether the pair has a stamp of at least {@code streamTimeSeconds - windowSeconds}, and did not expire
+     * under an earlier, shorter window.
+     */
+    boolean contains(byte[] key, byte[] member, long streamTimeSeconds);
+}

@@ -1,0 +1,29 @@
+package dev.attest.store;
+
+import java.util.UUID;
+
+/**
+ * Uncommitted writes of one task, on the heap only. It has an open layer and at most one sealed layer, whose
+ * transaction is in flight. Reads go through both layers to the store. Used by the store's thread.
+ */
+public interface WriteBuffer extends StateReader {
+    /** The result stays valid for the life of the buffer. */
+    @Override
+    KeyValueBuffer getKeyValueStore(String name);
+
+    /** The result stays valid for the life of the buffer. */
+    @Override
+    WindowedSetBuffer getWindowedSet(String name);
+
+    /** Returns the heap size of the open layer. */
+    long getOpenBytes();
+
+    /** Drops the writes since the last seal. */
+    void discardOpenLayer();
+
+    /**
+     * Advances the sweep, computes the rebuild start, and seals the open layer as the child of the store's last commit.
+     * The previous sealed record must have been applied.
+     */
+    CommitRecord seal(UUID sessionId, long claimOffset, InputProgress progress);
+}

@@ -1,0 +1,53 @@
+package dev.attest.store.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Write-once files. Nothing survives a power loss until the sync method that names it has returned. Thread-safe. */
+public interface FileSystem {
+    /** Creates {@code directory} and its missing parents. Each new entry needs {@link #syncDirectory} on its parent. */
+    void createDirectories(Path directory) throws IOException;
+
+    /** Returns the sorted entry names of {@code directory}, or an empty list if it does not exist. */
+    List<String> listDirectory(Path directory) throws IOException;
+
+    /** Creates {@code file}, which must not exist. */
+    WritableFile createFile(Path file) throws IOException;
+
+    /** Opens {@code file}, or throws {@link java.nio.file.NoSuchFileException}. It stays readable after deletion. */
+    ReadableFile openFile(Path file) throws IOException;
+
+    /** Atomically replaces {@code target}, which is in the same directory as {@code source}. */
+    void rename(Path source, Path target) throws IOException;
+
+    /** Deletes a file or an empty directory if it exists. */
+    void delete(Path path) throws IOException;
+
+    /** Makes the creations, renames and deletions in {@code directory} durable. */
+    void syncDirectory(Path directory) throws IOException;
+
+    /** Locks {@code lockFile} until the result is closed or the process ends. Returns null if it is already locked. */
+    @Nullable
+    Closeable tryLock(Path lockFile) throws IOException;
+
+    /** An append-only file, used by one thread at a time. */
+    interface WritableFile extends Closeable {
+        /** Appends all remaining bytes of {@code source}. */
+        void append(ByteBuffer source) throws IOException;
+
+        /** Makes the content durable, but not the directory entry. After a failure the content is undefined. */
+        void sync() throws IOException;
+    }
+
+    /** A file with thread-safe positional reads. */
+    interface ReadableFile extends Closeable {
+        long getLength() throws IOException;
+
+        /** Fills the remaining bytes of {@code target}, or throws {@link java.io.EOFException}. */
+        void read(ByteBuffer target, long position) throws IOException;
+    }
+}
