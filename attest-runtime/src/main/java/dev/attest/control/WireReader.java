@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.kafka.common.utils.ByteUtils;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Reads what {@link WireWriter} wrote. Malformed input gives a {@link CorruptionException} in time linear in its size. */
 public final class WireReader {
