@@ -1,0 +1,26 @@
+package dev.attest.store;
+
+import dev.attest.store.io.FileSystem;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** Opens state directories. */
+public final class StateDirectories {
+    private StateDirectories() {}
+
+    /**
+     * Creates and locks {@code applicationDirectory}. {@code random} is used only during this call.
+     *
+     * @param background runs checkpoints and merges, at once or later, on any thread
+     * @throws StoreException if another process holds the lock, or on an I/O error
+     */
+    public static StateDirectory open(
+            FileSystem fileSystem,
+            Path applicationDirectory,
+            StoreOptions options,
+            Executor background,
+            RandomGenerator random) {
+        throw new UnsupportedOperationException("not implemented");
+    }
+}

@@ -1,0 +1,82 @@
+package dev.attest.store;
+
+/**
+ * The limits of one state directory.
+ *
+ * @param memoryBudgetBytes shared by all tasks: a quarter for memtables, a quarter for caches, half for filters and indexes
+ * @param memtableBytes the memtable size of one task that starts a checkpoint
+ * @param checkpointIntervalMs the longest time that an applied commit waits for a checkpoint
+ * @param backgroundBytesPerSecond the average read rate of merges
+ * @param maxConcurrentMerges should be below the executor's thread count, so that checkpoints never wait for a merge
+ * @param scrubBytesPerSecond the average read rate of the scrubber; 0 disables it
+ * @param mergeFanIn the number of runs of similar size that starts a merge
+ * @param sweepSlackBytes the changelog bytes per key-value store, beyond its live size, that one sweep spans
+ */
+public record StoreOptions(
+        long memoryBudgetBytes,
+        long memtableBytes,
+        long checkpointIntervalMs,
+        long backgroundBytesPerSecond,
+        int maxConcurrentMerges,
+        long scrubBytesPerSecond,
+        int mergeFanIn,
+        long sweepSlackBytes) {
+    public StoreOptions {
+        if (memoryBudgetBytes < 1
+                || memtableBytes < 1
+                || checkpointIntervalMs < 1
+                || backgroundBytesPerSecond < 1
+                || maxConcurrentMerges < 1
+                || scrubBytesPerSecond < 0
+                || mergeFanIn < 2
+                || sweepSlackBytes < 1) {
+            throw new IllegalArgumentException("store options must be positive, and mergeFanIn at least 2");
+        }
+    }
+
+    /** Returns the production settings for a memory budget. */
+    public static StoreOptions forMemoryBudget(long memoryBudgetBytes) {
+        return new StoreOptions(memoryBudgetBytes, 16 << 20, 30_000, 200 << 20, 1, 2 << 20, 4, 1 << 20);
+    }
+
+    /** Returns settings under which tens of records cause flushes, merges, sweeps, evictions and scrubbing. */
+    public static StoreOptions forTests() {
+        return new StoreOptions(256 << 10, 2 << 10, 500, 64 << 20, 2, 16 << 10, 2, 512);
+    }
+
+    public StoreOptions withMemoryBudgetBytes(long value) {
+        return new StoreOptions(
+                value,
+                memtableBytes,
+                checkpointIntervalMs,
+                backgroundBytesPerSecond,
+                maxConcurrentMerges,
+                scrubBytesPerSecond,
+                mergeFanIn,
+                sweepSlackBytes);
+    }
+
+    public StoreOptions withMemtableBytes(long value) {
+        return new StoreOptions(
+                memoryBudgetBytes,
+                value,
+                checkpointIntervalMs,
+                backgroundBytesPerSecond,
+                maxConcurrentMerges,
+                scrubBytesPerSecond,
+                mergeFanIn,
+                sweepSlackBytes);
+    }
+
+    public StoreOptions withCheckpointIntervalMs(long value) {
+        return new StoreOptions(
+                memoryBudgetBytes,
+                memtableBytes,
+                value,
+                backgroundBytesPerSecond,
+                maxConcurrentMerges,
+                scrubBytesPerSecond,
+                mergeFanIn,
+                sweepSlackBytes);
+    }
+}

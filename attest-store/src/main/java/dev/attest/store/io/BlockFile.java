@@ -1,0 +1,194 @@
+package dev.attest.store.io;
+
+import dev.attest.store.CorruptionException;
+import dev.attest.store.StoreException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An immutable byte sequence whose blocks are verified on every read. Thread-safe. Positions count payload bytes only.
+ * Damage throws {@link CorruptionException}, and an I/O error {@link StoreException}.
+ *
+ * <pre>
+ * block:  payload (4,092 bytes; fewer in the last block), CRC32C(file ID, block index, payload)
+ * footer: magic (4), format version (4), file ID (8), payload length (8), CRC32C of the block checksums (4)
+ * </pre>
+ */
+public final class BlockFile implements AutoCloseable {
+    public static final int BLOCK_BYTES = 4096;
+    public static final int PAYLOAD_BYTES = BLOCK_BYTES - 4;
+    static final int FOOTER_BYTES = 28;
+    private static final int MAGIC = 0x4E555241;
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_BLOCKS_PER_READ = 16;
+    private static final Logger LOG = LoggerFactory.getLogger(BlockFile.class);
+
+    private final Path path;
+    private final FileReference reference;
+    private final FileSystem.ReadableFile file;
+
+    private BlockFile(Path path, FileReference reference, FileSystem.ReadableFile file) {
+        this.path = path;
+        this.reference = reference;
+        this.file = file;
+    }
+
+    /** Opens the file and compares its length and footer with {@code reference}. */
+    public static BlockFile open(FileSystem fileSystem, Path directory, FileReference reference) {
+        Path path = directory.resolve(reference.getFileName());
+        try {
+            BlockFile result = new BlockFile(path, reference, fileSystem.openFile(path));
+            try {
+                result.verifyFooter();
+            } catch (IOException | RuntimeException e) {
+                result.close();
+                throw e;
+            }
+            return result;
+        } catch (NoSuchFileException e) {
+            throw new CorruptionException(path + " is missing");
+        } catch (IOException e) {
+            throw new StoreException("cannot open " + path + ": " + e, e);
+        }
+    }
+
+    public FileReference getReference() {
+        return reference;
+    }
+
+    public long getLength() {
+        return reference.length();
+    }
+
+    /** Reads one block into {@code block}, of at least {@link #BLOCK_BYTES}, and returns its payload length. */
+    public int readBlock(long blockIndex, byte[] block) {
+        return readBlocks(blockIndex, 1, block, 0);
+    }
+
+    /**
+     * Reads up to {@code blockCount} blocks with one system call, leaves their payloads contiguous at {@code offset},
+     * and returns the payload length. {@code target} needs {@link #BLOCK_BYTES} per block.
+     */
+    public int readBlocks(long firstBlockIndex, int blockCount, byte[] target, int offset) {
+        if (firstBlockIndex < 0 || firstBlockIndex >= reference.getBlockCount()) {
+            throw new CorruptionException(
+                    path + " has " + reference.getBlockCount() + " blocks, not block " + firstBlockIndex);
+        }
+        long start = firstBlockIndex * BLOCK_BYTES;
+        int byteCount =
+                (int) Math.min((long) blockCount * BLOCK_BYTES, reference.getDiskBytes() - FOOTER_BYTES - start);
+        try {
+            file.read(ByteBuffer.wrap(target, offset, byteCount), start);
+        } catch (EOFException e) {
+            throw new CorruptionException(path + " ends before byte " + (start + byteCount));
+        } catch (IOException e) {
+            throw new StoreException("cannot read block " + firstBlockIndex + " of " + path + ": " + e, e);
+        }
+        int payloadLength = 0;
+        for (int index = 0; index * BLOCK_BYTES < byteCount; index++) {
+            int source = offset + index * BLOCK_BYTES;
+            int length = Math.min(BLOCK_BYTES, byteCount - index * BLOCK_BYTES) - 4;
+            int actual = computeChecksum(reference.id(), firstBlockIndex + index, target, source, length);
+            int expected = Bytes.getInt(target, source + length);
+            if (actual != expected) {
+                throw new CorruptionException("block %d of %s has checksum %08x, expected %08x"
+                        .formatted(firstBlockIndex + index, path, actual, expected));
+            }
+            if (index > 0) {
+                System.arraycopy(target, source, target, offset + payloadLength, length);
+            }
+            payloadLength += length;
+        }
+        return payloadLength;
+    }
+
+    /** Returns a reader over {@code byteCount} bytes from {@code position}, in a new array. */
+    public ByteReader read(long position, int byteCount) {
+        checkRange(position, position + byteCount);
+        int skipCount = (int) (position % PAYLOAD_BYTES);
+        int blockCount = (int) (((long) skipCount + byteCount + PAYLOAD_BYTES - 1) / PAYLOAD_BYTES);
+        byte[] target = new byte[Math.multiplyExact(blockCount, BLOCK_BYTES)];
+        // The JDK caches a direct buffer of the largest read for each thread, so reads stay small.
+        for (int index = 0; index < blockCount; index += MAX_BLOCKS_PER_READ) {
+            readBlocks(
+                    position / PAYLOAD_BYTES + index,
+                    Math.min(MAX_BLOCKS_PER_READ, blockCount - index),
+                    target,
+                    index * PAYLOAD_BYTES);
+        }
+        return new ByteReader(target, skipCount, skipCount + byteCount);
+    }
+
+    /** Returns a buffered sequential reader of the bytes from {@code start} to {@code end}. */
+    public BlockFileInput openInput(long start, long end) {
+        checkRange(start, end);
+        return new BlockFileInput(this, start, end, MAX_BLOCKS_PER_READ);
+    }
+
+    /** Verifies the blocks from {@code firstBlockIndex} up to {@code endBlockIndex}. */
+    public void verifyBlocks(long firstBlockIndex, long endBlockIndex) {
+        byte[] buffer = new byte[(int) Math.min(MAX_BLOCKS_PER_READ, endBlockIndex - firstBlockIndex) * BLOCK_BYTES];
+        for (long index = firstBlockIndex; index < endBlockIndex; index += MAX_BLOCKS_PER_READ) {
+            readBlocks(index, (int) Math.min(MAX_BLOCKS_PER_READ, endBlockIndex - index), buffer, 0);
+        }
+    }
+
+    /** Called by the task store, which owns every open file. */
+    @Override
+    public void close() {
+        try {
+            file.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close {}", path, e);
+        }
+    }
+
+    static int computeChecksum(long fileId, long blockIndex, byte[] payload, int offset, int length) {
+        byte[] prefix = new byte[16];
+        Bytes.putLong(prefix, 0, fileId);
+        Bytes.putLong(prefix, 8, blockIndex);
+        CRC32C checksum = new CRC32C();
+        checksum.update(prefix, 0, prefix.length);
+        checksum.update(payload, offset, length);
+        return (int) checksum.getValue();
+    }
+
+    static byte[] encodeFooter(FileReference reference) {
+        ByteWriter footer = new ByteWriter(FOOTER_BYTES);
+        footer.writeInt(MAGIC);
+        footer.writeInt(FORMAT_VERSION);
+        footer.writeLong(reference.id());
+        footer.writeLong(reference.length());
+        footer.writeInt(reference.checksum());
+        return footer.toByteArray();
+    }
+
+    private void verifyFooter() throws IOException {
+        long length = file.getLength();
+        if (reference.length() < 0 || reference.length() > length || length != reference.getDiskBytes()) {
+            throw new CorruptionException(path + " has " + length + " bytes, expected " + reference.getDiskBytes());
+        }
+        byte[] actual = new byte[FOOTER_BYTES];
+        file.read(ByteBuffer.wrap(actual), length - FOOTER_BYTES);
+        byte[] expected = encodeFooter(reference);
+        if (!Arrays.equals(actual, expected)) {
+            throw new CorruptionException(path + " has footer " + HexFormat.of().formatHex(actual) + ", expected "
+                    + HexFormat.of().formatHex(expected));
+        }
+    }
+
+    private void checkRange(long start, long end) {
+        if (start < 0 || end < start || end > getLength()) {
+            throw new CorruptionException(
+                    path + " has " + getLength() + " payload bytes, not the range " + start + " to " + end);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.attest.store.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operating system's file system. Unaffected by thread interrupts. */
+public final class LocalFileSystem implements FileSystem {
+    /** Closing any descriptor of a file releases the process's lock on it, so a locked file is never opened again. */
+    private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public void createDirectories(Path directory) throws IOException {
+        Files.createDirectories(directory);
+    }
+
+    @Override
+    public List<String> listDirectory(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public WritableFile createFile(Path file) throws IOException {
+        return new LocalFile(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    }
+
+    @Override
+    public ReadableFile openFile(Path file) throws IOException {
+        return new LocalFile(file, StandardOpenOption.READ);
+    }
+
+    @Override
+    public void rename(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(Path path) throws IOException {
+        Files.deleteIfExists(path);
+    }
+
+    @Override
+    public void syncDirectory(Path directory) throws IOException {
+        try (LocalFile file = new LocalFile(directory, StandardOpenOption.READ)) {
+            file.sync();
+        }
+    }
+
+    @Override
+    public @Nullable Closeable tryLock(Path lockFile) throws IOException {
+        Path realPath = Objects.requireNonNull(lockFile.toAbsolutePath().getParent())
+                .toRealPath()
+                .resolve(lockFile.getFileName());
+        if (!LOCKED_FILES.add(realPath)) {
+            return null;
+        }
+        LocalFile file = null;
+        boolean isLocked = false;
+        try {
+            file = new LocalFile(realPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            isLocked = file.tryLock();
+        } finally {
+            if (!isLocked) {
+                unlock(realPath, file);
+            }
+        }
+        LocalFile lockedFile = file;
+        return isLocked ? () -> unlock(realPath, lockedFile) : null;
+    }
+
+    private static void unlock(Path realPath, @Nullable LocalFile file) throws IOException {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } finally {
+            LOCKED_FILES.remove(realPath);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package dev.attest.store.table;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One part of the memory budget, shared by all tasks of a directory. Thread-safe. */
+public final class MemoryPool {
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicInteger accountCount = new AtomicInteger();
+
+    public MemoryPool(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public MemoryAccount openAccount() {
+        accountCount.incrementAndGet();
+        return new MemoryAccount(this);
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    /** Returns the limit divided by the number of open accounts. */
+    public long getFairShareBytes() {
+        return limitBytes / Math.max(1, accountCount.get());
+    }
+
+    long addBytes(long byteCount) {
+        return usedBytes.addAndGet(byteCount);
+    }
+
+    void closeAccount(long byteCount) {
+        usedBytes.addAndGet(-byteCount);
+        accountCount.decrementAndGet();
+    }
+}

@@ -1,0 +1,91 @@
+package dev.attest.store.table;
+
+import dev.attest.store.CorruptionException;
+import dev.attest.store.RebuildStart;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One named store of a task: immutable files, memtables of committed data, and the uncommitted layers above them. Called
+ * by the store's thread only. After any exception the table is discarded, so no method has to restore its invariants.
+ *
+ * <p>The <em>flushed commit</em> is the last one applied before the {@link #prepareFlush} of the last installed flush.
+ * The files and the manifest section always describe exactly that commit. The task store owns all files: it opens them,
+ * and closes and deletes those that {@link #getFiles} stops listing once no manifest or job needs them.
+ *
+ * <p>At most one flush and one merge are in flight. Either can be prepared and installed while the other runs.
+ */
+public interface Table {
+    /** Creates the tables of one kind. */
+    interface Factory {
+        Table createTable(TableContext context);
+
+        /** Restores what {@link #writeManifest} wrote, in O(files). {@code files} has the order of {@link #getFiles}. */
+        Table openTable(TableContext context, ByteReader section, List<BlockFile> files);
+    }
+
+    /**
+     * Applies a committed section. The first section of a rebuild can come from the middle of a chain. A commit without
+     * a section leaves the table unchanged.
+     *
+     * @param definition the definition that the writer used
+     * @param isSealedLayer whether {@code section} came from this table's sealed layer, which is then dropped. If false,
+     *     no buffer is open
+     */
+    void apply(TableCommit commit, StoreDefinition definition, ByteReader section, boolean isSealedLayer);
+
+    /** Returns the count and digest as of the last applied commit. */
+    TableSummary getSummary();
+
+    /** Opens empty uncommitted layers on complete state, and verifies what a rebuild left unverified. */
+    void openBuffer(StoreDefinition definition);
+
+    /** Drops both uncommitted layers, if any. */
+    void dropBuffer();
+
+    long getOpenBytes();
+
+    void discardOpenLayer();
+
+    /**
+     * Seals the open layer and appends its section (count, digest, delta and so on) to {@code section}. Called for every
+     * commit, after the previous one was applied.
+     *
+     * @return the oldest commit that a rebuild of this table needs; at most {@link TableCommit#asRebuildStart}
+     */
+    RebuildStart seal(TableCommit commit, ByteWriter section);
+
+    /** Returns the heap size of the committed data that no flush has frozen. */
+    long getMemtableBytes();
+
+    /** Freezes the memtable at the last applied commit. Called for every checkpoint, even if the memtable is empty. */
+    TableJob prepareFlush();
+
+    /**
+     * Returns the merge, expiry or filter load that is due, or null. It must preserve the state at the flushed commit, so
+     * it expires by that commit's floor. Called about every 100 ms, subject to the rate limit.
+     *
+     * @param isComplete whether the flushed commit is complete; false during a rebuild
+     */
+    @Nullable
+    TableJob prepareMerge(boolean isComplete);
+
+    List<BlockFile> getFiles();
+
+    /** Appends everything but the file references that {@link Factory#openTable} needs. */
+    void writeManifest(ByteWriter section);
+
+    /** Reads all entries of the files of complete state, and throws {@link CorruptionException} unless the digests match. */
+    void verifyContent();
+
+    /**
+     * Emits at least one section, each of about {@code targetBytes} or less, that recreate the committed state when they
+     * are applied in order to a new table. All carry the last commit's stream time.
+     */
+    void exportSections(int targetBytes, Consumer<byte[]> sections);
+}
