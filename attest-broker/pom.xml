@@ -7,5 +7,48 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>attest-broker</artifactId>
-  <description>The class path of the brokers that the local cluster starts.</description>
+  <packaging>pom</packaging>
+  <description>The class path of the brokers that the local cluster starts, copied to target/lib.</description>
+
+  <properties>
+    <!-- Applies to the brokers' own kafka-clients too. Brokers 4.3.1 to 4.4.0 can skip a transaction marker. -->
+    <kafka.version>4.2.2</kafka.version>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>2.0.20</version>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,83 @@
+package dev.attest.harness.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking administrative calls that also wait until their effect is visible. */
+public final class ClusterAdmin {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private ClusterAdmin() {}
+
+    /** Creates {@code topic} with the brokers' default replication unless it exists, and waits for its leaders. */
+    public static void createTopic(Admin admin, String topic, int partitionCount, Map<String, String> config) {
+        try {
+            getResult(admin.createTopics(
+                            List.of(new NewTopic(topic, Optional.of(partitionCount), Optional.empty()).configs(config)))
+                    .all());
+        } catch (TopicExistsException e) {
+            int existingCount = getResult(admin.describeTopics(List.of(topic))
+                            .topicNameValues()
+                            .get(topic))
+                    .partitions()
+                    .size();
+            if (existingCount != partitionCount) {
+                throw new IllegalArgumentException(
+                        "topic " + topic + " exists with " + existingCount + " partitions, not " + partitionCount, e);
+            }
+        }
+        Map<TopicPartition, OffsetSpec> partitions = IntStream.range(0, partitionCount)
+                .boxed()
+                .collect(Collectors.toMap(index -> new TopicPartition(topic, index), index -> OffsetSpec.latest()));
+        waitUntil(
+                "the leaders of topic " + topic,
+                () -> !getResult(admin.listOffsets(partitions).all()).isEmpty());
+    }
+
+    /** Polls {@code condition}, treating a retriable Kafka error as false. */
+    public static void waitUntil(String description, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        RetriableException lastError = null;
+        while (System.nanoTime() < deadlineNanos) {
+            try {
+                if (condition.getAsBoolean()) {
+                    return;
+                }
+            } catch (RetriableException e) {
+                lastError = e;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        throw new IllegalStateException("timed out after " + TIMEOUT + " waiting for " + description, lastError);
+    }
+
+    /** Waits for {@code future} and rethrows its Kafka error unwrapped. */
+    public static <T> T getResult(@Nullable KafkaFuture<T> future) {
+        try {
+            return Objects.requireNonNull(future).get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new KafkaException(e);
+        }
+    }
+}
