@@ -1,0 +1,267 @@
+package dev.attest.config;
+
+import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
+import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
+import static org.apache.kafka.common.config.ConfigDef.Importance.MEDIUM;
+import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
+import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
+import static org.apache.kafka.common.config.ConfigDef.Range.between;
+import static org.apache.kafka.common.config.ConfigDef.Type.INT;
+import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
+import static org.apache.kafka.common.config.ConfigDef.Type.LONG;
+import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
+
+import dev.attest.runtime.WorkerSettings;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+
+/** The validated, immutable configuration of one worker. {@code docs/configuration.md} lists the keys. */
+public final class AttestConfig {
+    public static final String BOOTSTRAP_SERVERS = "bootstrap.servers";
+    public static final String APPLICATION_ID = "application.id";
+    public static final String STATE_DIR = "state.dir";
+    public static final String NUM_STREAM_THREADS = "num.stream.threads";
+    public static final String NUM_STANDBY_REPLICAS = "num.standby.replicas";
+    public static final String COMMIT_INTERVAL_MS = "commit.interval.ms";
+    public static final String REPLICATION_FACTOR = "replication.factor";
+    public static final String PROCESSING_GUARANTEE = "processing.guarantee";
+    public static final String WORKER_NAME = "worker.name";
+    public static final String WORKER_ZONE = "worker.zone";
+    public static final String MEMORY_BUDGET_BYTES = "memory.budget.bytes";
+    public static final String WRITE_BUFFER_BYTES = "write.buffer.bytes";
+    public static final String HEARTBEAT_INTERVAL_MS = "heartbeat.interval.ms";
+    public static final String FAILURE_TIMEOUT_MS = "failure.timeout.ms";
+    public static final String PROGRESS_TIMEOUT_MS = "progress.timeout.ms";
+    public static final String TRUNCATION_DELAY_MS = "changelog.truncation.delay.ms";
+    public static final String LOG_CHECK_INTERVAL_MS = "log.check.interval.ms";
+
+    private static final String EXACTLY_ONCE = "exactly_once_v2";
+
+    static final ConfigDef DEFINITION = new ConfigDef()
+            .define(
+                    BOOTSTRAP_SERVERS,
+                    LIST,
+                    NO_DEFAULT_VALUE,
+                    ConfigDef.ValidList.anyNonDuplicateValues(false, false),
+                    HIGH,
+                    "Brokers to contact first, as host:port.")
+            .define(
+                    APPLICATION_ID,
+                    STRING,
+                    HIGH,
+                    "Names the internal topics, the transactional IDs and the consumer group.")
+            .define(
+                    STATE_DIR,
+                    STRING,
+                    "attest-state",
+                    new ConfigDef.NonEmptyStringWithoutControlChars(),
+                    HIGH,
+                    "The directory of local state. One worker at a time can use it.")
+            .define(
+                    NUM_STREAM_THREADS,
+                    INT,
+                    1,
+                    between(1, 1024),
+                    MEDIUM,
+                    "Processing threads, each with its own transactions.")
+            .define(NUM_STANDBY_REPLICAS, INT, 1, between(0, 16), MEDIUM, "Copies of each task on other workers.")
+            .define(
+                    COMMIT_INTERVAL_MS,
+                    LONG,
+                    100L,
+                    atLeast(1),
+                    MEDIUM,
+                    "The time between the transactions of a thread.")
+            .define(
+                    REPLICATION_FACTOR,
+                    INT,
+                    -1,
+                    between(-1, Short.MAX_VALUE),
+                    MEDIUM,
+                    "Replicas of new internal topics. -1 takes the number from the first output topic.")
+            .define(
+                    PROCESSING_GUARANTEE,
+                    STRING,
+                    EXACTLY_ONCE,
+                    ConfigDef.ValidString.in(EXACTLY_ONCE),
+                    LOW,
+                    "There is no other value.")
+            .define(
+                    WORKER_NAME,
+                    STRING,
+                    "",
+                    LOW,
+                    "Shown in status output. Empty means the process ID and the state directory's name.")
+            .define(WORKER_ZONE, STRING, "", MEDIUM, "The worker's failure domain. Standbys go to other zones.")
+            .define(
+                    MEMORY_BUDGET_BYTES,
+                    LONG,
+                    0L,
+                    atLeast(0),
+                    MEDIUM,
+                    "Memory that the stores of all tasks share. 0 means half of the maximum heap size.")
+            .define(
+                    WRITE_BUFFER_BYTES,
+                    LONG,
+                    16L << 20,
+                    between(1, 1 << 30),
+                    LOW,
+                    "Uncommitted state and output at which a thread commits early.")
+            .define(HEARTBEAT_INTERVAL_MS, LONG, 200L, atLeast(1), LOW, "The time between heartbeats.")
+            .define(
+                    FAILURE_TIMEOUT_MS,
+                    LONG,
+                    1_000L,
+                    atLeast(1),
+                    MEDIUM,
+                    "The heartbeat silence after which a worker's tasks move. At least two heartbeat intervals.")
+            .define(
+                    PROGRESS_TIMEOUT_MS,
+                    LONG,
+                    10_000L,
+                    atLeast(1),
+                    MEDIUM,
+                    "The time without progress after which a live worker's tasks move. At least two commit intervals.")
+            .define(
+                    TRUNCATION_DELAY_MS,
+                    LONG,
+                    3_600_000L,
+                    atLeast(0),
+                    LOW,
+                    "How long the changelog keeps commits that a rebuild no longer needs, so that a returning disk can replay them.")
+            .define(
+                    LOG_CHECK_INTERVAL_MS,
+                    LONG,
+                    30_000L,
+                    atLeast(1),
+                    LOW,
+                    "The time between checks of topic identities and Kafka settings.");
+
+    private final AbstractConfig values;
+    private final KafkaOverrides overrides;
+
+    private AttestConfig(Map<String, Object> settings) {
+        values = new AbstractConfig(DEFINITION, settings, false);
+        overrides = new KafkaOverrides(values.originals());
+        if (!getApplicationId().matches("[a-zA-Z0-9_-][a-zA-Z0-9._-]{0,199}")) {
+            throw new ConfigurationException(APPLICATION_ID
+                    + " must be 1 to 200 letters, digits, '.', '_' or '-', not starting with '.', but is \""
+                    + getApplicationId() + "\"");
+        }
+        if (getReplicationFactor() == 0) {
+            throw new ConfigurationException(REPLICATION_FACTOR + " must be -1 or positive, but is 0");
+        }
+        requireTwoIntervals(FAILURE_TIMEOUT_MS, HEARTBEAT_INTERVAL_MS);
+        requireTwoIntervals(PROGRESS_TIMEOUT_MS, COMMIT_INTERVAL_MS);
+    }
+
+    /**
+     * Validates {@code settings}, a map or a {@link Properties}.
+     *
+     * @throws ConfigurationException naming the first key that is unknown, missing, invalid or unsafe
+     */
+    public static AttestConfig of(Map<?, ?> settings) {
+        Map<String, Object> copy = new TreeMap<>();
+        if (settings instanceof Properties properties) {
+            properties.stringPropertyNames().forEach(name -> copy.put(name, properties.getProperty(name)));
+        }
+        settings.forEach((key, value) -> {
+            if (value == null) {
+                throw new ConfigurationException("The value of " + key + " is null");
+            }
+            copy.put(String.valueOf(key), value instanceof Path ? value.toString() : value);
+        });
+        try {
+            return new AttestConfig(copy);
+        } catch (KafkaException e) {
+            // A misspelt required key is reported as misspelt rather than as missing.
+            KafkaOverrides.requireKnownKeys(copy.keySet());
+            throw new ConfigurationException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** Reads and validates a properties file. */
+    public static AttestConfig load(Path file) {
+        return of(readProperties(file));
+    }
+
+    /** Reads a UTF-8 properties file without validation, into a mutable map, so that the caller can add settings. */
+    public static Map<String, Object> readProperties(Path file) {
+        Properties properties = new Properties();
+        try {
+            properties.load(new StringReader(Files.readString(file).replaceFirst("^\\uFEFF", "")));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ConfigurationException("Cannot read " + file + " as a UTF-8 properties file: " + e, e);
+        }
+        Map<String, Object> settings = new TreeMap<>();
+        properties.forEach((key, value) -> settings.put(key.toString(), value));
+        return settings;
+    }
+
+    public String getApplicationId() {
+        return values.getString(APPLICATION_ID);
+    }
+
+    /** Returns {@code state.dir}. The tasks are in its subdirectory {@code application.id}. */
+    public Path getStateDirectory() {
+        return Path.of(values.getString(STATE_DIR));
+    }
+
+    public long getMemoryBudgetBytes() {
+        long budgetBytes = values.getLong(MEMORY_BUDGET_BYTES);
+        return budgetBytes > 0 ? budgetBytes : Runtime.getRuntime().maxMemory() / 2;
+    }
+
+    /** Returns -1 if the number comes from the first output topic. */
+    public int getReplicationFactor() {
+        return values.getInt(REPLICATION_FACTOR);
+    }
+
+    public WorkerSettings getWorkerSettings() {
+        String name = values.getString(WORKER_NAME);
+        return new WorkerSettings(
+                getApplicationId(),
+                name.isEmpty()
+                        ? ProcessHandle.current().pid() + "@"
+                                + getStateDirectory().getFileName()
+                        : name,
+                values.getString(WORKER_ZONE),
+                values.getInt(NUM_STREAM_THREADS),
+                values.getInt(NUM_STANDBY_REPLICAS),
+                values.getLong(COMMIT_INTERVAL_MS),
+                values.getLong(WRITE_BUFFER_BYTES),
+                values.getLong(HEARTBEAT_INTERVAL_MS),
+                values.getLong(FAILURE_TIMEOUT_MS),
+                values.getLong(PROGRESS_TIMEOUT_MS),
+                values.getLong(TRUNCATION_DELAY_MS),
+                values.getLong(LOG_CHECK_INTERVAL_MS));
+    }
+
+    /** Returns the user's settings for {@code scope}, without prefix. They include secrets. */
+    public Map<String, Object> getOverrides(KafkaScope scope) {
+        return overrides.select(scope);
+    }
+
+    /** Returns all settings, with secrets redacted. */
+    @Override
+    public String toString() {
+        Map<String, Object> settings = new TreeMap<>(overrides.redact());
+        settings.putAll(values.values());
+        return settings.toString();
+    }
+
+    private void requireTwoIntervals(String timeoutKey, String intervalKey) {
+        if (values.getLong(timeoutKey) / 2 < values.getLong(intervalKey)) {
+            throw new ConfigurationException("%s (%d) must be at least twice %s (%d)"
+                    .formatted(timeoutKey, values.getLong(timeoutKey), intervalKey, values.getLong(intervalKey)));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package dev.attest.config;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.types.Password;
+
+/**
+ * The user's settings for Kafka clients and internal topics. A key without a prefix applies to each client that defines
+ * it; a prefixed key takes precedence.
+ */
+final class KafkaOverrides {
+    private static final String PROVIDER_PREFIX = "config.providers";
+    private static final List<KafkaScope> CLIENTS = List.of(KafkaScope.ADMIN, KafkaScope.CONSUMER, KafkaScope.PRODUCER);
+    private static final int MAX_COMPARED_KEY_LENGTH = 100;
+
+    private final Map<KafkaScope, Map<String, Object>> settingsByScope = new EnumMap<>(KafkaScope.class);
+    private final Map<String, Object> redacted = new TreeMap<>();
+
+    /** Validates {@code settings}, in which variables are already resolved. */
+    KafkaOverrides(Map<String, Object> settings) {
+        requireKnownKeys(settings.keySet());
+        for (KafkaScope scope : KafkaScope.values()) {
+            Map<String, Object> selected = new TreeMap<>();
+            new TreeMap<>(settings).forEach((key, value) -> {
+                if (key.startsWith(scope.getPrefix())) {
+                    String name = key.substring(scope.getPrefix().length());
+                    selected.put(name, parseValue(scope, key, name, value));
+                } else if (!isWorkerKey(key) && isSharedKey(scope, key)) {
+                    selected.putIfAbsent(key, parseValue(scope, key, key, value));
+                }
+            });
+            if (scope != KafkaScope.TOPIC) {
+                selected.putIfAbsent(
+                        AttestConfig.BOOTSTRAP_SERVERS,
+                        Objects.requireNonNull(settings.get(AttestConfig.BOOTSTRAP_SERVERS)));
+            }
+            settingsByScope.put(scope, Collections.unmodifiableMap(selected));
+        }
+    }
+
+    /** Throws a {@link ConfigurationException} that names the first unknown key and the nearest valid key. */
+    static void requireKnownKeys(Set<String> keys) {
+        List<String> kafkaKeys =
+                keys.stream().filter(key -> !isWorkerKey(key)).sorted().toList();
+        if (kafkaKeys.isEmpty()) {
+            return;
+        }
+        Set<String> validKeys = listValidKeys();
+        for (String key : kafkaKeys) {
+            if (!validKeys.contains(key)) {
+                String prefix = key.substring(0, Math.min(key.length(), MAX_COMPARED_KEY_LENGTH));
+                String nearest = Collections.min(
+                        validKeys, Comparator.comparingInt(validKey -> computeEditDistance(prefix, validKey)));
+                throw new ConfigurationException(
+                        "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest);
+            }
+        }
+    }
+
+    Map<String, Object> select(KafkaScope scope) {
+        return Objects.requireNonNull(settingsByScope.get(scope));
+    }
+
+    /** Returns the settings under the user's keys, with secrets as {@link Password}, which prints as hidden. */
+    Map<String, Object> redact() {
+        return redacted;
+    }
+
+    private Object parseValue(KafkaScope scope, String key, String name, Object value) {
+        String requiredValue = scope.getReservedKeys().get(name);
+        if (requiredValue != null
+                && (requiredValue.isEmpty()
+                        || !requiredValue.equalsIgnoreCase(value.toString().trim()))) {
+            throw new ConfigurationException(
+                    key + (requiredValue.isEmpty() ? " cannot be set" : " must be " + requiredValue)
+                            + ": exactly-once processing depends on it");
+        }
+        ConfigDef.ConfigKey definition = scope.getDefinition().configKeys().get(name);
+        Object parsed = value.toString().trim();
+        if (scope != KafkaScope.TOPIC && definition != null) {
+            try {
+                parsed = ConfigDef.parseType(key, value, definition.type);
+                if (definition.validator != null) {
+                    definition.validator.ensureValid(key, parsed);
+                }
+            } catch (ConfigException e) {
+                // The message and the cause both contain the value.
+                throw new ConfigurationException(
+                        definition.type == ConfigDef.Type.PASSWORD
+                                ? key + " must be a string"
+                                : String.valueOf(e.getMessage()));
+            }
+        }
+        redacted.put(key, parsed);
+        return parsed;
+    }
+
+    private static boolean isWorkerKey(String key) {
+        return AttestConfig.DEFINITION.names().contains(key) || key.startsWith(PROVIDER_PREFIX);
+    }
+
+    private static boolean isSharedKey(KafkaScope scope, String key) {
+        return scope != KafkaScope.TOPIC && scope.getDefinition().names().contains(key);
+    }
+
+    private static Set<String> listValidKeys() {
+        Set<String> keys = new LinkedHashSet<>(AttestConfig.DEFINITION.names());
+        CLIENTS.forEach(scope -> keys.addAll(scope.getDefinition().names()));
+        for (KafkaScope scope : KafkaScope.values()) {
+            Stream.concat(
+                            scope.getDefinition().names().stream(),
+                            scope.getReservedKeys().keySet().stream().sorted())
+                    .forEach(name -> keys.add(scope.getPrefix() + name));
+        }
+        return keys;
+    }
+
+    private static int computeEditDistance(String source, String target) {
+        int[] row = IntStream.rangeClosed(0, target.length()).toArray();
+        for (int i = 1; i <= source.length(); i++) {
+            int diagonal = row[0];
+            row[0] = i;
+            for (int j = 1; j <= target.length(); j++) {
+                int substitution = diagonal + (source.charAt(i - 1) == target.charAt(j - 1) ? 0 : 1);
+                diagonal = row[j];
+                row[j] = Math.min(substitution, Math.min(row[j], row[j - 1]) + 1);
+            }
+        }
+        return row[target.length()];
+    }
+}

@@ -1,0 +1,115 @@
+package dev.attest.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.runtime.WorkerSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AttestConfigTest {
+    private static AttestConfig createConfig(Map<String, ?> additionalSettings) {
+        Map<String, Object> settings =
+                new HashMap<>(Map.of("bootstrap.servers", "127.0.0.1:9092", "application.id", "app"));
+        settings.putAll(additionalSettings);
+        return AttestConfig.of(settings);
+    }
+
+    @Test
+    void appliesDefaults() {
+        assertThat(createConfig(Map.of("worker.name", "w")).getWorkerSettings())
+                .isEqualTo(
+                        new WorkerSettings("app", "w", "", 1, 1, 100, 16 << 20, 200, 1_000, 10_000, 3_600_000, 30_000));
+    }
+
+    @Test
+    void prefixedKeyOverridesSharedKeyForOneClient() {
+        AttestConfig config = createConfig(Map.of(
+                "request.timeout.ms",
+                "7",
+                "consumer.request.timeout.ms",
+                9,
+                "client.id",
+                "a",
+                "producer.client.id",
+                "b",
+                "linger.ms",
+                "3",
+                "topic.segment.bytes",
+                1 << 20));
+        assertThat(config.getOverrides(KafkaScope.CONSUMER))
+                .containsEntry("request.timeout.ms", 9)
+                .containsEntry("client.id", "a")
+                .doesNotContainKey("linger.ms");
+        assertThat(config.getOverrides(KafkaScope.PRODUCER))
+                .containsEntry("request.timeout.ms", 7)
+                .containsEntry("client.id", "b")
+                .containsEntry("linger.ms", 3L);
+        assertThat(config.getOverrides(KafkaScope.TOPIC)).isEqualTo(Map.of("segment.bytes", "1048576"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        comit.interval.ms | 5 | nearest valid key is commit.interval.ms
+        producer.linger.sm | 5 | nearest valid key is producer.linger.ms
+        topic.min.insync.replica | 2 | nearest valid key is topic.min.insync.replicas
+        producer.acks | 1 | producer.acks must be all
+        acks | 0 | acks must be all
+        isolation.level | read_uncommitted | isolation.level must be read_committed
+        consumer.auto.offset.reset | latest | must be none
+        producer.transactional.id | x | cannot be set
+        topic.cleanup.policy | compact | cannot be set
+        topic.unclean.leader.election.enable | true | must be false
+        processing.guarantee | at_least_once | exactly_once_v2
+        num.stream.threads | 0 | num.stream.threads
+        consumer.fetch.min.bytes | many | consumer.fetch.min.bytes
+        security.protocol | TLS | security.protocol
+        application.id | ../x | application.id must be
+        bootstrap.servers | '' | bootstrap.servers
+        replication.factor | 0 | replication.factor must be
+        failure.timeout.ms | 300 | at least twice heartbeat.interval.ms
+        """)
+    void refusesInvalidSetting(String key, String value, String expectedMessage) {
+        assertThatThrownBy(() -> createConfig(Map.of(key, value)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void reportsMisspeltRequiredKey() {
+        assertThatThrownBy(() -> AttestConfig.of(Map.of("bootstrap.server", "127.0.0.1:1", "application.id", "a")))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("nearest valid key is bootstrap.servers");
+    }
+
+    @Test
+    void redactsSecrets() {
+        AttestConfig config =
+                createConfig(Map.of("sasl.jaas.config", "secret-1", "admin.ssl.key.password", "secret-2"));
+        assertThat(config.toString()).contains("sasl.jaas.config=[hidden]").doesNotContain("secret-");
+        assertThatThrownBy(() -> createConfig(Map.of("ssl.key.password", 987654)))
+                .hasMessageNotContaining("987654")
+                .hasNoCause();
+        assertThatThrownBy(() -> createConfig(Map.of("ssl.key.pasword", "secret-3")))
+                .hasMessageNotContaining("secret-3");
+    }
+
+    @Test
+    void loadsFileWithByteOrderMarkAndCrlf(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("a.properties"),
+                "\uFEFFapplication.id=app \r\nbootstrap.servers=127.0.0.1:1\r\nworker.zone=z\u00fcrich\r\n");
+        assertThat(AttestConfig.load(file).getApplicationId()).isEqualTo("app");
+        assertThat(AttestConfig.load(file).getWorkerSettings().zone()).isEqualTo("z\u00fcrich");
+        assertThatThrownBy(() -> AttestConfig.load(directory.resolve("absent")))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("absent");
+    }
+}
