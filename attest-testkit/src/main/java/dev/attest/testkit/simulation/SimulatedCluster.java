@@ -1,0 +1,204 @@
+package dev.attest.testkit.simulation;
+
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import dev.attest.log.Topics;
+import dev.attest.log.TransactionWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An in-memory Kafka cluster with transactions, driven by a {@link Scheduler}. Each simulated process uses it through
+ * its own {@link #connect}. The other methods act at once and ignore outages.
+ */
+public final class SimulatedCluster {
+    /** Observes every record at the instant at which it becomes certain to be visible. */
+    @FunctionalInterface
+    public interface Listener {
+        /** {@code sessionId} is null unless the records are a transaction of a {@link TransactionWriter}. */
+        void onCommit(@Nullable UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records);
+    }
+
+    private record Topic(UUID id, List<SimulatedPartition> partitions, int maxRecordBytes) {}
+
+    private static final int BROKER_COUNT = 3;
+
+    private final Scheduler scheduler;
+    private final String clusterId;
+    private final Map<String, Topic> topics = new HashMap<>();
+    private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
+    private Listener listener = (sessionId, records) -> {};
+    private List<String> unsafeSettings = List.of();
+    private long transactionTimeoutMs = 10_000;
+    private long maxMarkerDelayMs = 5;
+
+    public SimulatedCluster(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.clusterId = Long.toHexString(scheduler.getRandom().nextLong());
+    }
+
+    /** Returns the log as a new process sees it. */
+    public SimulatedLog connect() {
+        return new SimulatedLog(this);
+    }
+
+    /** Creates the topics of an application with {@code taskCount} partitions, and its control and heartbeat topics. */
+    public void createTopics(Topics applicationTopics, int taskCount, int maxRecordBytes) {
+        for (String topic : applicationTopics.listAll()) {
+            boolean isSinglePartition =
+                    topic.equals(applicationTopics.getControl().topic())
+                            || topic.equals(applicationTopics.getHeartbeat().topic());
+            createTopic(topic, isSinglePartition ? 1 : taskCount, maxRecordBytes);
+        }
+    }
+
+    /** Creates an empty topic with a new ID. It replaces a topic of the same name, which open cursors do not notice. */
+    public void createTopic(String name, int partitionCount, int maxRecordBytes) {
+        deleteTopic(name);
+        UUID id =
+                new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong());
+        topics.put(name, new Topic(id, new ArrayList<>(), maxRecordBytes));
+        for (int index = 0; index < partitionCount; index++) {
+            addPartition(name);
+        }
+    }
+
+    public void addPartition(String topic) {
+        List<SimulatedPartition> partitions = getTopic(topic).partitions();
+        partitions.add(new SimulatedPartition(scheduler, new TopicPartition(topic, partitions.size())));
+    }
+
+    public void deleteTopic(String name) {
+        Topic deleted = topics.remove(name);
+        if (deleted != null) {
+            deleted.partitions().forEach(SimulatedPartition::notifyWaiters);
+        }
+    }
+
+    /** Returns {@code partition}, or throws {@link LogException} if it does not exist. */
+    public SimulatedPartition getPartition(TopicPartition partition) {
+        List<SimulatedPartition> partitions = getTopic(partition.topic()).partitions();
+        if (partition.partition() >= partitions.size()) {
+            throw new LogException("partition " + partition + " does not exist", null);
+        }
+        return partitions.get(partition.partition());
+    }
+
+    /** Appends {@code record} outside any transaction and returns its offset. */
+    public long append(ProducerRecord<byte[], byte[]> record) {
+        ConsumerRecord<byte[], byte[]> appended = routeRecord(record).append(record, null);
+        listener.onCommit(null, List.of(appended));
+        return appended.offset();
+    }
+
+    /** Begins a transaction of a producer outside the application. It never times out. */
+    public SimulatedTransaction beginTransaction() {
+        return new SimulatedTransaction(this, null);
+    }
+
+    /** Describes those of {@code names} that exist. */
+    public LogDescription describeTopics(List<String> names) {
+        SortedMap<String, LogDescription.Topic> described = new TreeMap<>();
+        for (String name : names) {
+            Topic topic = topics.get(name);
+            if (topic != null) {
+                List<Integer> leaders = topic.partitions().stream()
+                        .map(partition ->
+                                partition.isAvailable() ? partition.getName().partition() % BROKER_COUNT : -1)
+                        .toList();
+                described.put(name, new LogDescription.Topic(topic.id(), leaders, topic.maxRecordBytes()));
+            }
+        }
+        return new LogDescription(clusterId, described);
+    }
+
+    public void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    /** Sets the result of {@link Log#findUnsafeSettings}. */
+    public void setUnsafeSettings(List<String> unsafeSettings) {
+        this.unsafeSettings = unsafeSettings;
+    }
+
+    /** Sets the time after which the brokers abort a session's open transaction and fence the session. */
+    public void setTransactionTimeoutMs(long transactionTimeoutMs) {
+        this.transactionTimeoutMs = transactionTimeoutMs;
+    }
+
+    /** Sets the longest time from a transaction's decision to its marker on an available partition. */
+    public void setMaxMarkerDelayMs(long maxMarkerDelayMs) {
+        this.maxMarkerDelayMs = maxMarkerDelayMs;
+    }
+
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    Listener getListener() {
+        return listener;
+    }
+
+    List<String> getUnsafeSettings() {
+        return unsafeSettings;
+    }
+
+    long getTransactionTimeoutMs() {
+        return transactionTimeoutMs;
+    }
+
+    long drawMarkerDelayMs() {
+        return scheduler.drawLogUniform(maxMarkerDelayMs);
+    }
+
+    TransactionalId getTransactionalId(UUID sessionId) {
+        return transactionalIds.computeIfAbsent(sessionId, id -> new TransactionalId(this, id));
+    }
+
+    /** Returns the partition that Kafka's producer chooses for {@code record}, after checking the record's size. */
+    SimulatedPartition routeRecord(ProducerRecord<byte[], byte[]> record) {
+        Topic topic = getTopic(record.topic());
+        long recordBytes = getLength(record.key()) + getLength(record.value());
+        for (Header header : record.headers()) {
+            recordBytes += Utils.utf8Length(header.key()) + getLength(header.value());
+        }
+        if (recordBytes > topic.maxRecordBytes()) {
+            throw new LogException(
+                    "a record of " + recordBytes + " bytes exceeds the limit of " + topic.maxRecordBytes()
+                            + " bytes of topic " + record.topic(),
+                    null);
+        }
+        if (record.partition() != null) {
+            return getPartition(new TopicPartition(record.topic(), record.partition()));
+        }
+        return record.key() == null
+                ? scheduler.drawElement(topic.partitions())
+                : topic.partitions()
+                        .get(Utils.toPositive(Utils.murmur2(record.key()))
+                                % topic.partitions().size());
+    }
+
+    private static long getLength(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
+    }
+
+    private Topic getTopic(String name) {
+        Topic topic = topics.get(name);
+        if (topic == null) {
+            throw new LogException("topic " + name + " does not exist", null);
+        }
+        return topic;
+    }
+}

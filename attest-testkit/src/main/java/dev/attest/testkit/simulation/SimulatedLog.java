@@ -1,0 +1,158 @@
+package dev.attest.testkit.simulation;
+
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.TransactionWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** One process's view of a {@link SimulatedCluster}. Futures complete on the thread that runs the scheduler. */
+@SuppressWarnings("FutureReturnValueIgnored") // Callbacks forward each outcome to the future that the caller holds.
+public final class SimulatedLog implements Log {
+    static final long DELIVERY_TIMEOUT_MS = 3_000;
+
+    private record Append(ProducerRecord<byte[], byte[]> record, CompletableFuture<Long> result) {}
+
+    private final SimulatedCluster cluster;
+    private final SimulatedConnection connection;
+    private final Map<TopicPartition, List<Append>> queuedAppends = new HashMap<>();
+    private final Set<Runnable> closeActions = new LinkedHashSet<>();
+
+    SimulatedLog(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.connection = new SimulatedConnection(cluster.getScheduler());
+    }
+
+    /** Returns the controls for this process's network faults, pauses and end. */
+    public SimulatedConnection getConnection() {
+        return connection;
+    }
+
+    /** Returns the number of cursors and writers that are not closed. */
+    public int getOpenResourceCount() {
+        return closeActions.size();
+    }
+
+    @Override
+    public CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value) {
+        Append append = new Append(
+                new ProducerRecord<>(partition.topic(), partition.partition(), key, value), new CompletableFuture<>());
+        List<Append> queue = queuedAppends.get(partition);
+        if (queue == null) {
+            sendBatch(partition, List.of(append));
+        } else {
+            queue.add(append);
+        }
+        return append.result();
+    }
+
+    @Override
+    public LogReader openReader(LogReader.Purpose purpose) {
+        return new SimulatedReader(cluster, connection, closeActions);
+    }
+
+    @Override
+    public CompletableFuture<TransactionWriter> openWriter(UUID sessionId) {
+        TransactionalId id = cluster.getTransactionalId(sessionId);
+        return callThen(id::bumpEpoch, epoch -> new SimulatedWriter(cluster, connection, id, epoch, closeActions));
+    }
+
+    @Override
+    public CompletableFuture<Void> fence(UUID sessionId) {
+        return callThen(cluster.getTransactionalId(sessionId)::bumpEpoch, epoch -> null);
+    }
+
+    @Override
+    public CompletableFuture<OffsetRange> getOffsets(TopicPartition partition) {
+        return connection.call(DELIVERY_TIMEOUT_MS, createLeaderHandler(partition, SimulatedPartition::getOffsets));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset) {
+        SimulatedConnection.Handler<Long> handler = createLeaderHandler(partition, leader -> {
+            leader.deleteBefore(offset);
+            return offset;
+        });
+        return callThen(handler, startOffset -> null);
+    }
+
+    @Override
+    public CompletableFuture<LogDescription> describeTopics(List<String> topics) {
+        return connection.call(DELIVERY_TIMEOUT_MS, () -> cluster.describeTopics(topics));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> findUnsafeSettings() {
+        return connection.call(DELIVERY_TIMEOUT_MS, cluster::getUnsafeSettings);
+    }
+
+    /** Discards {@code offsets}: the simulated cluster has no consumer groups. */
+    @Override
+    public void publishOffsets(Map<TopicPartition, Long> offsets) {}
+
+    @Override
+    public void close() {
+        List.copyOf(closeActions).forEach(Runnable::run);
+        connection.kill();
+    }
+
+    /** Sends one idempotent batch. Later appends to {@code partition} wait for its outcome, which keeps their order. */
+    private void sendBatch(TopicPartition partition, List<Append> batch) {
+        List<Append> queue = new ArrayList<>();
+        queuedAppends.put(partition, queue);
+        List<Long> offsets = new ArrayList<>();
+        SimulatedConnection.Handler<List<Long>> handler = createLeaderHandler(partition, leader -> {
+            while (offsets.size() < batch.size()) {
+                offsets.add(cluster.append(batch.get(offsets.size()).record()));
+            }
+            return offsets;
+        });
+        connection.call(DELIVERY_TIMEOUT_MS, handler).whenComplete((reply, failure) -> {
+            queuedAppends.remove(partition);
+            if (!queue.isEmpty()) {
+                sendBatch(partition, queue);
+            }
+            for (int index = 0; index < batch.size(); index++) {
+                if (failure == null) {
+                    batch.get(index).result().complete(offsets.get(index));
+                } else {
+                    batch.get(index).result().completeExceptionally(failure);
+                }
+            }
+        });
+    }
+
+    private <T> SimulatedConnection.Handler<T> createLeaderHandler(
+            TopicPartition partition, Function<SimulatedPartition, T> action) {
+        return () -> {
+            SimulatedPartition leader = cluster.getPartition(partition);
+            return leader.isAvailable() ? action.apply(leader) : null;
+        };
+    }
+
+    /** Unlike {@code thenApply}, passes a failure on without wrapping it. */
+    private <T, R> CompletableFuture<R> callThen(
+            SimulatedConnection.Handler<T> handler, Function<T, @Nullable R> conversion) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        connection.call(DELIVERY_TIMEOUT_MS, handler).whenComplete((reply, failure) -> {
+            if (failure == null) {
+                result.complete(conversion.apply(reply));
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
+    }
+}

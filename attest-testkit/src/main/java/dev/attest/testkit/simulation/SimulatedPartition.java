@@ -1,0 +1,212 @@
+package dev.attest.testkit.simulation;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.LogException;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.PositionLostException;
+import dev.attest.store.InputPosition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a {@link SimulatedCluster}: records, transaction markers and the last stable offset. */
+public final class SimulatedPartition {
+    /** A record, or the marker of {@code transaction} if {@code record} is null. */
+    private record Entry(
+            long offset,
+            int leaderEpoch,
+            long appendTimeMs,
+            @Nullable ConsumerRecord<byte[], byte[]> record,
+            @Nullable SimulatedTransaction transaction) {}
+
+    private final Scheduler scheduler;
+    private final TopicPartition name;
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<SimulatedTransaction, Long> firstUnstableOffsets = new LinkedHashMap<>();
+    private final NavigableMap<Integer, Long> epochStartOffsets = new TreeMap<>();
+    private List<Runnable> waiters = new ArrayList<>();
+    private long startOffset;
+    private long endOffset;
+    private int leaderEpoch;
+    private int outageCount;
+
+    SimulatedPartition(Scheduler scheduler, TopicPartition name) {
+        this.scheduler = scheduler;
+        this.name = name;
+    }
+
+    public TopicPartition getName() {
+        return name;
+    }
+
+    public OffsetRange getOffsets() {
+        return new OffsetRange(startOffset, endOffset);
+    }
+
+    /** Returns the first offset of the oldest transaction without a marker, or else the high watermark. */
+    public long getLastStableOffset() {
+        return firstUnstableOffsets.isEmpty()
+                ? endOffset
+                : Math.max(startOffset, firstUnstableOffsets.values().iterator().next());
+    }
+
+    /** Returns what a {@code read_committed} reader sees from {@code offset} on. */
+    public List<ConsumerRecord<byte[], byte[]>> readCommitted(long offset) {
+        Cursor.Batch batch = read(Math.max(offset, startOffset), Integer.MAX_VALUE);
+        return batch == null ? List.of() : batch.records();
+    }
+
+    public boolean isAvailable() {
+        return outageCount == 0;
+    }
+
+    /** Leaves the partition without a leader until the matching {@link #endOutage}. Requests and markers wait. */
+    public void beginOutage() {
+        outageCount++;
+    }
+
+    public void endOutage() {
+        outageCount--;
+        electLeader();
+    }
+
+    /** Moves the log start up to {@code offset}, as {@code deleteRecords} and retention do. */
+    public void deleteBefore(long offset) {
+        if (offset > endOffset) {
+            throw new LogException("offset " + offset + " is past the end " + endOffset + " of " + name, null);
+        }
+        startOffset = Math.max(startOffset, offset);
+        entries.subList(0, findIndex(startOffset)).clear();
+        notifyWaiters();
+    }
+
+    /** Loses confirmed entries from {@code offset} on, as an unclean leader election does. */
+    public void loseTail(long offset) {
+        endOffset = Math.max(startOffset, Math.min(endOffset, offset));
+        entries.subList(findIndex(endOffset), entries.size()).clear();
+        firstUnstableOffsets.values().removeIf(first -> first >= endOffset);
+        epochStartOffsets.replaceAll((epoch, start) -> Math.min(start, endOffset));
+        electLeader();
+    }
+
+    /**
+     * Compacts the entries below {@code offset}: keeps the last record of each key, unless it is a tombstone older than
+     * {@code tombstoneRetentionMs}. The last entry always stays, as it is in the active segment.
+     */
+    public void compact(long offset, long tombstoneRetentionMs) {
+        List<Entry> range = entries.subList(0, findIndex(Math.min(offset, getLastStableOffset() - 1)));
+        Set<ByteBuffer> seenKeys = new HashSet<>();
+        Collections.reverse(range);
+        range.removeIf(entry -> {
+            ConsumerRecord<byte[], byte[]> record = entry.record();
+            if (record == null || !isVisible(entry)) {
+                return true;
+            }
+            boolean isExpired = scheduler.getMonotonicMs() - entry.appendTimeMs() > tombstoneRetentionMs;
+            return !seenKeys.add(ByteBuffer.wrap(record.key())) || (record.value() == null && isExpired);
+        });
+        Collections.reverse(range);
+    }
+
+    ConsumerRecord<byte[], byte[]> append(
+            ProducerRecord<byte[], byte[]> source, @Nullable SimulatedTransaction transaction) {
+        ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(
+                name.topic(),
+                name.partition(),
+                endOffset,
+                source.timestamp() == null ? scheduler.getEpochMs() : source.timestamp(),
+                TimestampType.CREATE_TIME,
+                source.key() == null ? ConsumerRecord.NULL_SIZE : source.key().length,
+                source.value() == null ? ConsumerRecord.NULL_SIZE : source.value().length,
+                source.key() == null ? null : source.key().clone(),
+                source.value() == null ? null : source.value().clone(),
+                new RecordHeaders(source.headers().toArray()),
+                Optional.of(leaderEpoch));
+        if (transaction != null) {
+            firstUnstableOffsets.putIfAbsent(transaction, endOffset);
+        }
+        addEntry(record, transaction);
+        return record;
+    }
+
+    void appendMarker(SimulatedTransaction transaction) {
+        firstUnstableOffsets.remove(transaction);
+        addEntry(null, transaction);
+    }
+
+    /** Throws if {@code position} is out of range, or lies past the end of its leader epoch. */
+    void validatePosition(InputPosition position) {
+        Map.Entry<Integer, Long> nextEpoch = epochStartOffsets.higherEntry(position.leaderEpoch());
+        long limit = position.leaderEpoch() < 0 || nextEpoch == null ? endOffset : nextEpoch.getValue();
+        if (position.offset() < startOffset || position.offset() > limit) {
+            throw new PositionLostException(
+                    position + " of " + name + " is outside the range " + startOffset + " to " + limit);
+        }
+    }
+
+    /** Reads at most {@code entryLimit} stable entries from {@code offset} on, or returns null if there is none. */
+    Cursor.@Nullable Batch read(long offset, int entryLimit) {
+        int from = findIndex(offset);
+        int count = Math.min(entryLimit, findIndex(getLastStableOffset()) - from);
+        if (count <= 0) {
+            return null;
+        }
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        for (Entry entry : entries.subList(from, from + count)) {
+            if (entry.record() != null && isVisible(entry)) {
+                records.add(entry.record());
+            }
+        }
+        Entry last = entries.get(from + count - 1);
+        return new Cursor.Batch(records, new InputPosition(last.offset() + 1, last.leaderEpoch()));
+    }
+
+    /** Runs {@code waiter} once, after the next change. */
+    void addWaiter(Runnable waiter) {
+        waiters.add(waiter);
+    }
+
+    void notifyWaiters() {
+        if (!waiters.isEmpty()) {
+            List<Runnable> notified = waiters;
+            waiters = new ArrayList<>();
+            scheduler.schedule(0, () -> notified.forEach(Runnable::run));
+        }
+    }
+
+    private static boolean isVisible(Entry entry) {
+        return entry.transaction() == null || entry.transaction().isCommitted();
+    }
+
+    private void addEntry(@Nullable ConsumerRecord<byte[], byte[]> record, @Nullable SimulatedTransaction transaction) {
+        entries.add(new Entry(endOffset++, leaderEpoch, scheduler.getMonotonicMs(), record, transaction));
+        notifyWaiters();
+    }
+
+    private void electLeader() {
+        epochStartOffsets.put(++leaderEpoch, endOffset);
+        notifyWaiters();
+    }
+
+    /** Returns the index of the first entry at or above {@code offset}. */
+    private int findIndex(long offset) {
+        int index = Collections.binarySearch(
+                entries, new Entry(offset, 0, 0, null, null), Comparator.comparingLong(Entry::offset));
+        return index >= 0 ? index : -index - 1;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.attest.testkit.simulation;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.LogException;
+import dev.attest.log.LogReader;
+import dev.attest.store.InputPosition;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code read_committed} consumer. Each cursor fetches batches of random size, up to a bounded number ahead. */
+@SuppressWarnings("FutureReturnValueIgnored") // The callback of a fetch handles both outcomes.
+final class SimulatedReader implements LogReader {
+    private static final int MAX_BUFFERED_BATCHES = 2;
+    private static final int MAX_BATCH_ENTRIES = 500;
+
+    private record Fetched(Cursor.@Nullable Batch batch, long lastStableOffset) {}
+
+    private final SimulatedCluster cluster;
+    private final SimulatedConnection connection;
+    private final Set<Runnable> closeActions;
+    private final Map<TopicPartition, FetchingCursor> cursors = new LinkedHashMap<>();
+
+    SimulatedReader(SimulatedCluster cluster, SimulatedConnection connection, Set<Runnable> closeActions) {
+        this.cluster = cluster;
+        this.connection = connection;
+        this.closeActions = closeActions;
+    }
+
+    @Override
+    public Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
+        FetchingCursor cursor = new FetchingCursor(partition, start, wakeup);
+        if (cursors.putIfAbsent(partition, cursor) != null) {
+            throw new IllegalStateException("partition " + partition + " already has an open cursor on this reader");
+        }
+        closeActions.add(cursor.closeAction);
+        cursor.startFetch();
+        return cursor;
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(cursors.values()).forEach(Cursor::close);
+    }
+
+    private final class FetchingCursor implements Cursor {
+        private final TopicPartition partition;
+        private final Runnable wakeup;
+        private final Runnable closeAction = this::close;
+        private final Queue<Batch> batches = new ArrayDeque<>();
+        private InputPosition position;
+        private long endOffset = -1;
+        private @Nullable CompletableFuture<Fetched> fetch;
+        private @Nullable LogException failure;
+        private boolean isClosed;
+
+        FetchingCursor(TopicPartition partition, InputPosition position, Runnable wakeup) {
+            this.partition = partition;
+            this.position = position;
+            this.wakeup = wakeup;
+        }
+
+        @Override
+        public @Nullable Batch poll() {
+            if (isClosed) {
+                throw new IllegalStateException("the cursor on " + partition + " is closed");
+            }
+            Batch batch = batches.poll();
+            if (batch == null && failure != null) {
+                throw failure;
+            }
+            startFetch();
+            return batch;
+        }
+
+        @Override
+        public long getEndOffset() {
+            return endOffset;
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            cursors.remove(partition, this);
+            closeActions.remove(closeAction);
+            if (fetch != null) {
+                fetch.cancel(false);
+            }
+        }
+
+        private void startFetch() {
+            if (fetch == null && failure == null && batches.size() < MAX_BUFFERED_BATCHES) {
+                fetch = connection.callAndWait(
+                        this::serveFetch,
+                        waiter -> cluster.getPartition(partition).addWaiter(waiter));
+                fetch.whenComplete(this::finishFetch);
+            }
+        }
+
+        private @Nullable Fetched serveFetch() {
+            SimulatedPartition leader = cluster.getPartition(partition);
+            if (!leader.isAvailable()) {
+                return null;
+            }
+            if (position.offset() == EARLIEST) {
+                position = new InputPosition(leader.getOffsets().start(), -1);
+            }
+            leader.validatePosition(position);
+            int entryLimit = 1 + (int) cluster.getScheduler().drawLogUniform(MAX_BATCH_ENTRIES);
+            Batch batch = leader.read(position.offset(), entryLimit);
+            return batch == null && endOffset >= 0 ? null : new Fetched(batch, leader.getLastStableOffset());
+        }
+
+        private void finishFetch(Fetched fetched, @Nullable Throwable error) {
+            fetch = null;
+            if (isClosed) {
+                return;
+            }
+            if (error != null) {
+                failure = (LogException) error;
+                wakeup.run();
+                return;
+            }
+            endOffset = fetched.lastStableOffset();
+            Batch batch = fetched.batch();
+            if (batch != null) {
+                batches.add(batch);
+                position = batch.next();
+                wakeup.run();
+            }
+            startFetch();
+        }
+    }
+}
