@@ -109,7 +109,9 @@ final class SimulatedReader implements LogReader {
                 return null;
             }
             if (position.offset() == EARLIEST) {
-                position = new InputPosition(leader.getOffsets().start(), -1);
+                Batch resolved = new Batch(
+                        List.of(), new InputPosition(leader.getOffsets().start(), -1));
+                return new Fetched(resolved, leader.getLastStableOffset());
             }
             leader.validatePosition(position);
             int entryLimit = 1 + (int) cluster.getScheduler().drawLogUniform(MAX_BATCH_ENTRIES);
@@ -132,8 +134,8 @@ final class SimulatedReader implements LogReader {
             if (batch != null) {
                 batches.add(batch);
                 position = batch.next();
-                wakeup.run();
             }
+            wakeup.run();
             startFetch();
         }
     }
