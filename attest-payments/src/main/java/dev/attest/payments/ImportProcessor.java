@@ -1,0 +1,75 @@
+package dev.attest.payments;
+
+import dev.attest.api.InputRecord;
+import dev.attest.api.KeyValueStore;
+import dev.attest.api.Processor;
+import dev.attest.api.TaskContext;
+import dev.attest.api.WindowedSet;
+import dev.attest.api.WindowedSetSpec;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies {@link ImportBatch} values and gives no results. Applying a batch again changes nothing.
+ *
+ * <p>An ID is added unless it is present or expired. A total is an opening balance: it is added to what live payments
+ * have contributed and replaces any earlier opening balance, so the outcome does not depend on their order.
+ */
+final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Visitor {
+    private static final Logger LOG = LoggerFactory.getLogger(ImportProcessor.class);
+
+    private final WindowedSet<byte[], byte[]> seenIds;
+    private final KeyValueStore<byte[], Total> totals;
+    private final KeyValueStore<byte[], Total> importedTotals;
+    private final List<Runnable> additions = new ArrayList<>();
+
+    ImportProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec) {
+        seenIds = task.getWindowedSet(seenIdsSpec);
+        totals = task.getKeyValueStore(Payments.TOTALS);
+        importedTotals = task.getKeyValueStore(Payments.IMPORTED_TOTALS);
+    }
+
+    @Override
+    public void process(InputRecord<byte[], byte[]> record) {
+        ImportBatch.visitEntries(record.requireValue(), this);
+        additions.forEach(Runnable::run);
+        additions.clear();
+    }
+
+    @Override
+    public void visitId(byte[] merchant, byte[] paymentId, long stampMs) {
+        seenIds.prefetch(merchant, paymentId);
+        additions.add(() -> seenIds.add(merchant, paymentId, stampMs));
+    }
+
+    @Override
+    public void visitTotal(byte[] merchant, byte[] currency, Total opening) {
+        byte[] key = TotalKeys.encodeKey(merchant, currency);
+        Total previous = Objects.requireNonNullElse(importedTotals.get(key), Total.ZERO);
+        if (previous.equals(opening)) {
+            return;
+        }
+        Total current = Objects.requireNonNullElse(totals.get(key), Total.ZERO);
+        try {
+            totals.put(
+                    key,
+                    new Total(
+                            Math.addExact(
+                                    Math.subtractExact(current.totalMinor(), previous.totalMinor()),
+                                    opening.totalMinor()),
+                            Math.addExact(current.paymentCount() - previous.paymentCount(), opening.paymentCount())));
+            importedTotals.put(key, opening);
+        } catch (ArithmeticException e) {
+            LOG.error(
+                    "Skipped the imported {} {} of merchant {}: adding it to {} would overflow 64 bits",
+                    TotalKeys.decodeCurrency(key),
+                    opening,
+                    new String(merchant, StandardCharsets.UTF_8),
+                    current);
+        }
+    }
+}

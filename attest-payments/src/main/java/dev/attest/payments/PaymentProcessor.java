@@ -1,0 +1,82 @@
+package dev.attest.payments;
+
+import dev.attest.api.InputRecord;
+import dev.attest.api.KeyValueStore;
+import dev.attest.api.Output;
+import dev.attest.api.Processor;
+import dev.attest.api.TaskContext;
+import dev.attest.api.Topic;
+import dev.attest.api.WindowedSet;
+import dev.attest.api.WindowedSetSpec;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each payment of one partition its result: validation first, then the duplicate test, then the overflow test. */
+final class PaymentProcessor implements Processor<byte[], ParsedValue> {
+    private final WindowedSet<byte[], byte[]> seenIds;
+    private final KeyValueStore<byte[], Total> totals;
+    private final Output<byte[], byte[]> results;
+    private final ResultWriter writer;
+
+    PaymentProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Topic<byte[], byte[]> resultTopic) {
+        seenIds = task.getWindowedSet(seenIdsSpec);
+        totals = task.getKeyValueStore(Payments.TOTALS);
+        results = task.getOutput(resultTopic);
+        writer = new ResultWriter(task.getPartition());
+    }
+
+    @Override
+    public void prefetch(InputRecord<byte[], ParsedValue> record) {
+        byte[] merchant = record.getKey();
+        if (merchant != null
+                && merchant.length <= Payments.MAX_ID_BYTES
+                && record.getValue() instanceof ParsedValue.Payment payment) {
+            seenIds.prefetch(merchant, payment.id());
+        }
+    }
+
+    @Override
+    public void process(InputRecord<byte[], ParsedValue> record) {
+        byte[] result = computeResult(record.getKey(), record.getValue(), record.getOffset());
+        try {
+            results.emit(record.getKey(), result);
+        } catch (RecordTooLargeException e) {
+            // Huge headers or a huge, invalid key must not block the partition. The result's offset locates them.
+            byte[] key = record.getKey();
+            boolean isKeyKept = key != null && key.length <= Payments.MAX_ID_BYTES;
+            results.emit(isKeyKept ? key : null, result, record.getTimestampMs(), List.of());
+        }
+    }
+
+    private byte[] computeResult(byte @Nullable [] merchant, @Nullable ParsedValue value, long offset) {
+        if (merchant == null) {
+            return writer.writeRejected("key is null", offset);
+        }
+        if (!Identifiers.isValid(merchant)) {
+            return writer.writeRejected("key must be 1 to 256 bytes of valid UTF-8", offset);
+        }
+        if (value instanceof ParsedValue.Payment payment) {
+            return applyPayment(merchant, payment, offset);
+        }
+        return writer.writeRejected(
+                value instanceof ParsedValue.Invalid invalid ? invalid.reason() : "value is null", offset);
+    }
+
+    private byte[] applyPayment(byte[] merchant, ParsedValue.Payment payment, long offset) {
+        byte[] totalKey = TotalKeys.encodeKey(merchant, payment.currency());
+        Total before = Objects.requireNonNullElse(totals.get(totalKey), Total.ZERO);
+        long totalMinor = before.totalMinor() + payment.amountMinor();
+        boolean isOverflow = ((before.totalMinor() ^ totalMinor) & (payment.amountMinor() ^ totalMinor)) < 0;
+        if (isOverflow && !seenIds.contains(merchant, payment.id())) {
+            return writer.writeRejected("total_minor would overflow 64 bits", offset);
+        }
+        if (isOverflow || !seenIds.add(merchant, payment.id())) {
+            return writer.writeDuplicate(payment, before, offset);
+        }
+        Total after = new Total(totalMinor, before.paymentCount() + 1);
+        totals.put(totalKey, after);
+        return writer.writeAccepted(payment, after, offset);
+    }
+}

@@ -1,0 +1,59 @@
+package dev.attest.payments;
+
+import dev.attest.api.Application;
+import dev.attest.api.CommittedState;
+import dev.attest.api.InputMode;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Topic;
+import dev.attest.api.WindowedSetSpec;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.serialization.Serdes;
+
+/** The payments job: one result for each payment, which is added to its merchant's total unless its ID was seen. */
+public final class Payments {
+    /** The longest merchant ID and the longest payment ID, in UTF-8 bytes. */
+    public static final int MAX_ID_BYTES = 256;
+
+    /** The topic of {@link ImportBatch} values. Each record's timestamp is at least the latest stamp in its batch. */
+    public static final Topic<byte[], byte[]> IMPORTS = Topic.managed("import", Serdes.ByteArray(), Serdes.ByteArray());
+
+    static final KeyValueSpec<byte[], Total> TOTALS = KeyValueSpec.of("totals", Serdes.ByteArray(), Total.SERDE);
+    static final KeyValueSpec<byte[], Total> IMPORTED_TOTALS =
+            KeyValueSpec.of("imported-totals", Serdes.ByteArray(), Total.SERDE);
+
+    private Payments() {}
+
+    /** Describes the job. {@code window} is how long an accepted payment ID makes later ones duplicates. */
+    public static Application createApplication(String inputTopic, String outputTopic, Duration window) {
+        if (inputTopic.equals(outputTopic)) {
+            throw new IllegalArgumentException("the input and the output are the same topic, " + inputTopic);
+        }
+        var payments = Topic.of(inputTopic, Serdes.ByteArray(), PaymentParser.SERDE);
+        var results = Topic.of(outputTopic, Serdes.ByteArray(), Serdes.ByteArray());
+        var seenIds = WindowedSetSpec.of("seen-ids", Serdes.ByteArray(), Serdes.ByteArray(), window);
+        return Application.builder()
+                .addStore(seenIds)
+                .addStore(TOTALS)
+                .addStore(IMPORTED_TOTALS)
+                .addOutput(results, Partitioning.SAME_AS_INPUT)
+                .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
+                .addInput(IMPORTS, InputMode.UNMERGED, task -> new ImportProcessor(task, seenIds))
+                .build();
+    }
+
+    /** Returns the totals of {@code merchant} by currency. The result is empty unless {@code state} is its task's. */
+    public static SortedMap<String, Total> readTotals(CommittedState state, String merchant) {
+        SortedMap<String, Total> totals = new TreeMap<>();
+        byte[] merchantBytes = merchant.getBytes(StandardCharsets.UTF_8);
+        if (Identifiers.isValid(merchantBytes)) {
+            state.getKeyValueStore(TOTALS)
+                    .scanPrefix(TotalKeys.encodeKey(merchantBytes, new byte[0]))
+                    .forEach(entry -> totals.put(TotalKeys.decodeCurrency(entry.getKey()), entry.getValue()));
+        }
+        return totals;
+    }
+}

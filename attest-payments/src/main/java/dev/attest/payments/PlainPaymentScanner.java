@@ -1,0 +1,142 @@
+package dev.attest.payments;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fast path for valid payments in plain form: a flat object whose values are ASCII strings without escapes or
+ * integers of up to 18 digits. It never rejects: anything else is left to {@link PaymentParser}. See
+ * journal/payment-parsing.md.
+ */
+final class PlainPaymentScanner {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final int MAX_DIGITS = 18;
+    private static final int NOT_PLAIN = -1;
+    private static final byte[] PAYMENT_ID = "payment_id".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] AMOUNT_MINOR = "amount_minor".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] CURRENCY = "currency".getBytes(StandardCharsets.US_ASCII);
+
+    private PlainPaymentScanner() {}
+
+    /** Returns null unless {@code json} is a valid payment in plain form. */
+    static ParsedValue.@Nullable Payment scanValue(byte[] json) {
+        byte[] id = null;
+        byte[] currency = null;
+        long amountMinor = 0;
+        boolean hasAmount = false;
+        int index = skipWhitespace(json, 0);
+        for (char separator = '{'; getByte(json, index) == separator; separator = ',') {
+            int nameStart = skipWhitespace(json, index + 1);
+            int nameEnd = findStringEnd(json, nameStart);
+            if (nameEnd == NOT_PLAIN) {
+                return null;
+            }
+            int colon = skipWhitespace(json, nameEnd);
+            int start = skipWhitespace(json, colon + 1);
+            boolean isString = getByte(json, start) == '"';
+            int end = isString ? findStringEnd(json, start) : findIntegerEnd(json, start);
+            if (getByte(json, colon) != ':' || end == NOT_PLAIN) {
+                return null;
+            }
+            if (isName(json, nameStart, nameEnd, PAYMENT_ID)) {
+                int length = end - start - 2;
+                if (id != null || !isString || length == 0 || length > Payments.MAX_ID_BYTES) {
+                    return null;
+                }
+                id = Arrays.copyOfRange(json, start + 1, end - 1);
+            } else if (isName(json, nameStart, nameEnd, AMOUNT_MINOR)) {
+                if (hasAmount || isString) {
+                    return null;
+                }
+                hasAmount = true;
+                amountMinor = parseInteger(json, start, end);
+            } else if (isName(json, nameStart, nameEnd, CURRENCY)) {
+                currency =
+                        currency == null && isString ? Identifiers.normalizeCurrency(json, start + 1, end - 1) : null;
+                if (currency == null) {
+                    return null;
+                }
+            }
+            index = skipWhitespace(json, end);
+        }
+        boolean isClosed = getByte(json, index) == '}' && skipWhitespace(json, index + 1) == json.length;
+        return isClosed && id != null && hasAmount && currency != null
+                ? new ParsedValue.Payment(id, id, amountMinor, currency)
+                : null;
+    }
+
+    private static int getByte(byte[] json, int index) {
+        return index < json.length ? json[index] : 0;
+    }
+
+    private static int skipWhitespace(byte[] json, int start) {
+        int index = start;
+        int value = getByte(json, index);
+        while (value <= ' ' && (value == ' ' || value == '\n' || value == '\r' || value == '\t')) {
+            value = getByte(json, ++index);
+        }
+        return index;
+    }
+
+    /** Returns the index after the closing quote of the string at {@code start}. */
+    private static int findStringEnd(byte[] json, int start) {
+        if (getByte(json, start) != '"') {
+            return NOT_PLAIN;
+        }
+        int index = start + 1;
+        for (; index + Long.BYTES <= json.length; index += Long.BYTES) {
+            long word = (long) WORDS.get(json, index);
+            // The lowest set high bit marks the first byte that is above 127, below ' ', a quote or a backslash: a
+            // borrow only ever sets bits above such a byte.
+            long special = (word
+                            | (word - ' ' * LOW_BITS)
+                            | ((word ^ ('"' * LOW_BITS)) - LOW_BITS)
+                            | ((word ^ ('\\' * LOW_BITS)) - LOW_BITS))
+                    & HIGH_BITS;
+            if (special != 0) {
+                index += Long.numberOfTrailingZeros(special) / Byte.SIZE;
+                return json[index] == '"' ? index + 1 : NOT_PLAIN;
+            }
+        }
+        for (; index < json.length && json[index] >= ' ' && json[index] != '\\'; index++) {
+            if (json[index] == '"') {
+                return index + 1;
+            }
+        }
+        return NOT_PLAIN;
+    }
+
+    private static int findIntegerEnd(byte[] json, int start) {
+        int firstDigit = getByte(json, start) == '-' ? start + 1 : start;
+        int end = firstDigit;
+        while (end < json.length && json[end] >= '0' && json[end] <= '9') {
+            end++;
+        }
+        int digitCount = end - firstDigit;
+        return digitCount == 0 || digitCount > MAX_DIGITS || (digitCount > 1 && json[firstDigit] == '0')
+                ? NOT_PLAIN
+                : end;
+    }
+
+    private static long parseInteger(byte[] json, int start, int end) {
+        boolean isNegative = json[start] == '-';
+        long value = 0;
+        for (int index = isNegative ? start + 1 : start; index < end; index++) {
+            value = 10 * value + json[index] - '0';
+        }
+        return isNegative ? -value : value;
+    }
+
+    /** Compares a quoted name with {@code name}, which has 8 to 16 bytes, as two overlapping words. */
+    private static boolean isName(byte[] json, int start, int end, byte[] name) {
+        return end - start - 2 == name.length
+                && (long) WORDS.get(json, start + 1) == (long) WORDS.get(name, 0)
+                && (long) WORDS.get(json, end - 1 - Long.BYTES) == (long) WORDS.get(name, name.length - Long.BYTES);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.attest.payments;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+
+/** The running total of one merchant in one currency. */
+public record Total(long totalMinor, long paymentCount) {
+    static final Total ZERO = new Total(0, 0);
+
+    /** Two zigzag varints: a changed total is the largest part of a commit record after the IDs. */
+    static final Serde<Total> SERDE =
+            Serdes.serdeFrom((topic, total) -> total.encode(), (topic, bytes) -> decode(bytes));
+
+    private byte[] encode() {
+        ByteBuffer buffer =
+                ByteBuffer.allocate(ByteUtils.sizeOfVarlong(totalMinor) + ByteUtils.sizeOfVarlong(paymentCount));
+        ByteUtils.writeVarlong(totalMinor, buffer);
+        ByteUtils.writeVarlong(paymentCount, buffer);
+        return buffer.array();
+    }
+
+    private static Total decode(byte[] bytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        return new Total(ByteUtils.readVarlong(buffer), ByteUtils.readVarlong(buffer));
+    }
+}

@@ -1,0 +1,41 @@
+package dev.attest.api;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable description of a job: its topics, stores and processing logic. Build one with {@link #builder}, and run
+ * it with {@link dev.attest.Attest#start}.
+ *
+ * <p>The job runs as one task per input partition number. Each task has its own processors and its own share of every
+ * store, so all inputs must have the same partition count and be partitioned by the same key.
+ *
+ * @param stores the stores that have no handler
+ * @param deadLetterTopic the topic for bad records, or null if they halt their task
+ */
+public record Application(
+        List<InputBinding<?, ?>> inputs,
+        List<OutputBinding> outputs,
+        List<StoreSpec> stores,
+        List<TimerBinding<?>> timers,
+        List<WindowBinding<?, ?>> windows,
+        @Nullable String deadLetterTopic) {
+    /** An input and the factory of its processors. */
+    public record InputBinding<K, V>(
+            Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {}
+
+    /** An output and its partitioning. */
+    public record OutputBinding(Topic<?, ?> topic, Partitioning partitioning) {}
+
+    /** Timers and the factory of their handlers. */
+    public record TimerBinding<K>(TimerSpec<K> spec, Function<TaskContext, TimerHandler<K>> factory) {}
+
+    /** Windows and the factory of their handlers. */
+    public record WindowBinding<K, V>(WindowSpec<K, V> spec, Function<TaskContext, WindowHandler<K, V>> factory) {}
+
+    /** Starts an empty description. */
+    public static ApplicationBuilder builder() {
+        return new ApplicationBuilder();
+    }
+}

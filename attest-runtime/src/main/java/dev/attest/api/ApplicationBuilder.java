@@ -1,0 +1,142 @@
+package dev.attest.api;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the parts of an {@link Application}. A factory is called whenever a task starts to run on a worker, and
+ * again after its processor has thrown. It must not write to stores or outputs.
+ */
+public final class ApplicationBuilder {
+    private final List<Application.InputBinding<?, ?>> inputs = new ArrayList<>();
+    private final List<Application.OutputBinding> outputs = new ArrayList<>();
+    private final List<StoreSpec> stores = new ArrayList<>();
+    private final List<Application.TimerBinding<?>> timers = new ArrayList<>();
+    private final List<Application.WindowBinding<?, ?>> windows = new ArrayList<>();
+    private final Set<String> declarations = new HashSet<>();
+    private @Nullable String deadLetterTopic;
+
+    ApplicationBuilder() {}
+
+    /** Adds a {@linkplain InputMode#MERGED merged} input. A new input is read from its oldest record. */
+    public <K, V> ApplicationBuilder addInput(Topic<K, V> topic, Function<TaskContext, Processor<K, V>> factory) {
+        return addInput(topic, InputMode.MERGED, factory);
+    }
+
+    /** Adds an input whose timestamps are used as {@code mode} says. */
+    public <K, V> ApplicationBuilder addInput(
+            Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {
+        declare("input", topic);
+        inputs.add(new Application.InputBinding<>(topic, mode, factory));
+        return this;
+    }
+
+    /** Adds an output that is partitioned by {@linkplain Partitioning#KEY_HASH key hash}. */
+    public ApplicationBuilder addOutput(Topic<?, ?> topic) {
+        return addOutput(topic, Partitioning.KEY_HASH);
+    }
+
+    /** Adds an output that is partitioned as {@code partitioning} says. */
+    public ApplicationBuilder addOutput(Topic<?, ?> topic, Partitioning partitioning) {
+        declare("output", topic);
+        outputs.add(new Application.OutputBinding(topic, partitioning));
+        return this;
+    }
+
+    /**
+     * Adds a repartition stage: {@code topic}, normally a {@linkplain Topic#managed managed} one, is both an output and
+     * an input. A record that is emitted to it reaches, after its commit, the task that its key hashes to.
+     */
+    public <K, V> ApplicationBuilder addRepartition(Topic<K, V> topic, Function<TaskContext, Processor<K, V>> factory) {
+        return addOutput(topic).addInput(topic, factory);
+    }
+
+    /** Adds a key-value store. */
+    public ApplicationBuilder addStore(KeyValueSpec<?, ?> spec) {
+        declare(spec);
+        stores.add(spec);
+        return this;
+    }
+
+    /** Adds a windowed set. */
+    public ApplicationBuilder addStore(WindowedSetSpec<?, ?> spec) {
+        declare(spec);
+        stores.add(spec);
+        return this;
+    }
+
+    /** Adds timers, and the handler that they call. */
+    public <K> ApplicationBuilder addTimers(TimerSpec<K> spec, Function<TaskContext, TimerHandler<K>> factory) {
+        declare(spec);
+        timers.add(new Application.TimerBinding<>(spec, factory));
+        return this;
+    }
+
+    /** Adds windows, and the handler that receives each one when it closes. */
+    public <K, V> ApplicationBuilder addWindows(
+            WindowSpec<K, V> spec, Function<TaskContext, WindowHandler<K, V>> factory) {
+        declare(spec);
+        windows.add(new Application.WindowBinding<>(spec, factory));
+        return this;
+    }
+
+    /**
+     * Sends each bad record, one whose Serde or processor throws, to an existing topic instead of halting its task. The
+     * copy commits in the same transaction as the input position. It has the original key, value, timestamp and headers,
+     * and the headers {@code attest.error.topic}, {@code .partition}, {@code .offset} and {@code .cause}. A copy that
+     * is too large for the topic has only those four headers and {@code attest.error.omitted}.
+     */
+    public ApplicationBuilder setDeadLetterTopic(String topicName) {
+        Arguments.checkName("topic", topicName);
+        deadLetterTopic = topicName;
+        return this;
+    }
+
+    /**
+     * Returns the application.
+     *
+     * @throws IllegalArgumentException if the topics do not fit together
+     */
+    public Application build() {
+        if (inputs.stream().allMatch(input -> input.topic().isManaged())) {
+            throw new IllegalArgumentException("an application needs at least one input that is not a managed topic");
+        }
+        for (Application.OutputBinding output : outputs) {
+            if (output.topic().isManaged() && !declarations.contains(describe("input", output.topic()))) {
+                throw new IllegalArgumentException(describe("output", output.topic()) + " must also be an input");
+            }
+        }
+        if (declarations.contains("input " + deadLetterTopic)) {
+            throw new IllegalArgumentException("dead-letter topic " + deadLetterTopic + " must not be an input");
+        }
+        return new Application(
+                List.copyOf(inputs),
+                List.copyOf(outputs),
+                List.copyOf(stores),
+                List.copyOf(timers),
+                List.copyOf(windows),
+                deadLetterTopic);
+    }
+
+    private void declare(String role, Topic<?, ?> topic) {
+        declare(describe(role, topic));
+    }
+
+    private void declare(StoreSpec spec) {
+        declare("store " + spec.name());
+    }
+
+    private void declare(String declaration) {
+        if (!declarations.add(declaration)) {
+            throw new IllegalArgumentException(declaration + " is declared twice");
+        }
+    }
+
+    private static String describe(String role, Topic<?, ?> topic) {
+        return (topic.isManaged() ? "managed " : "") + role + " " + topic.name();
+    }
+}

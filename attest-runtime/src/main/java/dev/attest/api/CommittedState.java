@@ -1,0 +1,23 @@
+package dev.attest.api;
+
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** One task's state as of one commit. It and its scans are valid only inside the function that receives it. */
+public interface CommittedState {
+    /** Returns the commit's sequence number, which increases with each commit of the task. */
+    long getCommitSequence();
+
+    /** Returns, by topic name, the offset of the first input record that the state does not reflect. */
+    SortedMap<String, Long> getInputOffsets();
+
+    long getStreamTimeMs();
+
+    <K, V> ReadOnlyKeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec);
+
+    /** Returns whether the windowed set has the pair. */
+    <K, M> boolean containsMember(WindowedSetSpec<K, M> spec, K key, M member);
+
+    /** Returns the value so far of the open window that starts at {@code startMs}, or null. */
+    <K, V> @Nullable V getWindowValue(WindowSpec<K, V> spec, K key, long startMs);
+}

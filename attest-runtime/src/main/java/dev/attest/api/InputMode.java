@@ -1,0 +1,17 @@
+package dev.attest.api;
+
+/** How an input's timestamps are used. Each input is always processed in offset order. */
+public enum InputMode {
+    /**
+     * Advances stream time, and is interleaved with the other merged inputs by timestamp. The task waits for a merged
+     * input that has unfetched records. On a tie, the input that was added first goes first.
+     */
+    MERGED,
+    /** Advances stream time, and neither waits for nor delays another input. */
+    UNMERGED,
+    /**
+     * Like {@link #UNMERGED}, but does not advance stream time. Use it for an input that only feeds a repartition stage,
+     * which it would otherwise make late.
+     */
+    UNTIMED
+}

@@ -1,0 +1,34 @@
+package dev.attest.api;
+
+import java.time.Duration;
+import org.apache.kafka.common.serialization.Serde;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines a {@link KeyValueStore}.
+ *
+ * @param timeToLive the stream time for which an entry stays readable after its last write, or null for no limit. A
+ *     changed duration applies to later writes; adding or removing the limit on existing state is refused
+ */
+public record KeyValueSpec<K, V>(
+        String name,
+        Serde<K> keySerde,
+        Serde<V> valueSerde,
+        @Nullable Duration timeToLive) implements StoreSpec {
+    public KeyValueSpec {
+        Arguments.checkName("store", name);
+        if (timeToLive != null) {
+            Arguments.checkDuration("timeToLive", timeToLive, 1);
+        }
+    }
+
+    /** Defines a store whose entries never expire. */
+    public static <K, V> KeyValueSpec<K, V> of(String name, Serde<K> keySerde, Serde<V> valueSerde) {
+        return new KeyValueSpec<>(name, keySerde, valueSerde, null);
+    }
+
+    /** Returns this definition with a time to live. */
+    public KeyValueSpec<K, V> withTimeToLive(Duration duration) {
+        return new KeyValueSpec<>(name, keySerde, valueSerde, duration);
+    }
+}

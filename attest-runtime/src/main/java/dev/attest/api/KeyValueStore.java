@@ -1,0 +1,14 @@
+package dev.attest.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's share of a key-value store. Reads see all earlier writes. A scan may or may not see writes that are made
+ * while it is consumed. Byte arrays that are passed in must not be modified afterwards.
+ */
+public interface KeyValueStore<K, V> extends ReadOnlyKeyValueStore<K, V> {
+    /** Sets the value of {@code key} and restarts its time to live. A null value deletes the key. */
+    void put(K key, @Nullable V value);
+
+    void delete(K key);
+}

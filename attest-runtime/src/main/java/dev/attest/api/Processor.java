@@ -1,0 +1,20 @@
+package dev.attest.api;
+
+/**
+ * Processes one input of one task, on one thread at a time. Its writes to stores and outputs take effect exactly once.
+ * The method itself can run again for a record after a crash, and fields do not survive, so keep all state in stores.
+ */
+@FunctionalInterface
+public interface Processor<K, V> {
+    /**
+     * Processes one record. If it throws, none of the record's writes take effect, and the task halts or {@linkplain
+     * ApplicationBuilder#setDeadLetterTopic dead-letters} the record.
+     */
+    void process(InputRecord<K, V> record) throws Exception;
+
+    /**
+     * Sees each record up to a few hundred records before {@link #process} does, to call {@link WindowedSet#prefetch}.
+     * It must not write. If it throws, the record is treated as if {@link #process} had thrown.
+     */
+    default void prefetch(InputRecord<K, V> record) {}
+}

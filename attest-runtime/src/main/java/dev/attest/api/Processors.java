@@ -1,0 +1,55 @@
+package dev.attest.api;
+
+import java.util.function.Function;
+
+/** Factories of common processors. */
+public final class Processors {
+    private Processors() {}
+
+    /**
+     * Passes a record to {@code downstream} unless an earlier one with the same key and ID is still in {@code seenIds}.
+     * A null key is a bad record.
+     */
+    public static <K, V, M> Function<TaskContext, Processor<K, V>> deduplicate(
+            WindowedSetSpec<K, M> seenIds,
+            Function<InputRecord<K, V>, M> idExtractor,
+            Function<TaskContext, Processor<K, V>> downstream) {
+        return task -> {
+            WindowedSet<K, M> seen = task.getWindowedSet(seenIds);
+            Processor<K, V> next = downstream.apply(task);
+            return new Processor<>() {
+                @Override
+                public void prefetch(InputRecord<K, V> record) {
+                    seen.prefetch(record.requireKey(), idExtractor.apply(record));
+                    next.prefetch(record);
+                }
+
+                @Override
+                public void process(InputRecord<K, V> record) throws Exception {
+                    if (seen.add(record.requireKey(), idExtractor.apply(record))) {
+                        next.process(record);
+                    }
+                }
+            };
+        };
+    }
+
+    /**
+     * Keeps the latest value of each key in {@code table}; a null value deletes the key. A processor of another merged
+     * input that reads the table is a stream-table join.
+     */
+    public static <K, V> Function<TaskContext, Processor<K, V>> materialize(KeyValueSpec<K, V> table) {
+        return task -> {
+            KeyValueStore<K, V> store = task.getKeyValueStore(table);
+            return record -> store.put(record.requireKey(), record.getValue());
+        };
+    }
+
+    /** Writes each record unchanged to {@code topic}. */
+    public static <K, V> Function<TaskContext, Processor<K, V>> forward(Topic<K, V> topic) {
+        return task -> {
+            Output<K, V> output = task.getOutput(topic);
+            return record -> output.emit(record.getKey(), record.getValue());
+        };
+    }
+}

@@ -1,0 +1,26 @@
+package dev.attest.api;
+
+/**
+ * One task's stores and outputs. Look them up once, when the processor or handler is created. Each lookup throws
+ * {@link IllegalArgumentException} for a store or an output that the application does not declare.
+ */
+public interface TaskContext {
+    /** Returns the input partition number that this task processes. */
+    int getPartition();
+
+    /**
+     * Returns the largest timestamp among the task's input records so far, the current one included. It starts at 0 and
+     * ignores timestamps that are more than one hour ahead of the worker's clock.
+     */
+    long getStreamTimeMs();
+
+    <K, V> Output<K, V> getOutput(Topic<K, V> topic);
+
+    <K, V> KeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec);
+
+    <K, M> WindowedSet<K, M> getWindowedSet(WindowedSetSpec<K, M> spec);
+
+    <K> Timers<K> getTimers(TimerSpec<K> spec);
+
+    <K, V> WindowStore<K, V> getWindowStore(WindowSpec<K, V> spec);
+}

@@ -1,0 +1,35 @@
+package dev.attest.api;
+
+import java.time.Duration;
+import org.apache.kafka.common.serialization.Serde;
+
+/**
+ * Defines a {@link WindowStore}. Windows start at non-negative multiples of {@code advance} since the epoch. Changing a
+ * duration on existing state is refused.
+ *
+ * @param grace the stream time after a window's end for which it still accepts records
+ */
+public record WindowSpec<K, V>(
+        String name, Serde<K> keySerde, Serde<V> valueSerde, Duration size, Duration advance, Duration grace)
+        implements StoreSpec {
+    public WindowSpec {
+        Arguments.checkName("store", name);
+        Arguments.checkDuration("size", size, 1);
+        Arguments.checkDuration("advance", advance, 1);
+        Arguments.checkDuration("grace", grace, 0);
+        if (advance.compareTo(size) > 0) {
+            throw new IllegalArgumentException("advance is " + advance + "; expected at most the size, " + size);
+        }
+    }
+
+    /** Defines adjacent windows that do not overlap. */
+    public static <K, V> WindowSpec<K, V> tumbling(
+            String name, Serde<K> keySerde, Serde<V> valueSerde, Duration size, Duration grace) {
+        return new WindowSpec<>(name, keySerde, valueSerde, size, size, grace);
+    }
+
+    /** Returns hopping windows of the same size, one of which starts every {@code interval}. */
+    public WindowSpec<K, V> withAdvance(Duration interval) {
+        return new WindowSpec<>(name, keySerde, valueSerde, size, interval, grace);
+    }
+}

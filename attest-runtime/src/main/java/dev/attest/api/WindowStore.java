@@ -1,0 +1,20 @@
+package dev.attest.api;
+
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One task's open windows, with one value for each key and window. */
+public interface WindowStore<K, V> {
+    /**
+     * Applies {@code updater} to the value of each open window that contains {@code timestampMs}.
+     *
+     * @param initialValue supplies the updater's argument for a window that has no value yet
+     * @return false if the record is late: all its windows have closed, and nothing was updated
+     */
+    boolean update(K key, long timestampMs, Supplier<V> initialValue, UnaryOperator<V> updater);
+
+    /** Returns the value so far of the open window that starts at {@code startMs}, or null. */
+    @Nullable
+    V get(K key, long startMs);
+}

@@ -1,0 +1,79 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.CommittedState;
+import dev.attest.log.Topics;
+import dev.attest.program.Execution;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.Program;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Application} under one application ID, as the runtime sees it. */
+public final class ApplicationProgram implements Program {
+    private final Application application;
+    private final Topics topics;
+    private final List<StoreDefinition> stores;
+
+    public ApplicationProgram(Application application, String applicationId) {
+        this.application = application;
+        List<String> inputs = new ArrayList<>();
+        List<String> managed = new ArrayList<>();
+        for (Application.InputBinding<?, ?> input : application.inputs()) {
+            String name = input.topic().resolveName(applicationId);
+            inputs.add(name);
+            if (input.topic().isManaged()) {
+                managed.add(name);
+            }
+        }
+        List<String> outputs = Stream.concat(
+                        application.outputs().stream()
+                                .map(output -> output.topic().resolveName(applicationId)),
+                        Stream.ofNullable(application.deadLetterTopic()))
+                .distinct()
+                .toList();
+        topics = new Topics(applicationId, List.copyOf(inputs), outputs, List.copyOf(managed));
+        checkTopicNames(topics);
+        stores = StoreLayout.listDefinitions(application);
+    }
+
+    @Override
+    public Topics getTopics() {
+        return topics;
+    }
+
+    @Override
+    public List<StoreDefinition> getStores() {
+        return stores;
+    }
+
+    @Override
+    public Execution startExecution(ExecutionContext context) {
+        return new TaskExecution(application, topics, stores, context);
+    }
+
+    /** Returns the typed view of {@code reader}, which holds the state at {@code commit}, or is empty if that is null. */
+    public CommittedState openCommittedState(StateReader reader, @Nullable CommitPoint commit) {
+        return new CommittedView(topics.applicationId(), stores, reader, commit);
+    }
+
+    private static void checkTopicNames(Topics topics) {
+        for (String reserved : List.of(
+                topics.getChangelog(),
+                topics.getControl().topic(),
+                topics.getHeartbeat().topic())) {
+            if (topics.inputs().contains(reserved) || topics.outputs().contains(reserved)) {
+                throw new IllegalArgumentException("topic " + reserved + " is reserved for the runtime");
+            }
+        }
+        if (new HashSet<>(topics.inputs()).size() < topics.inputs().size()) {
+            throw new IllegalArgumentException("two inputs have the same topic name: " + topics.inputs());
+        }
+    }
+}

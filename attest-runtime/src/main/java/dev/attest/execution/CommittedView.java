@@ -1,0 +1,97 @@
+package dev.attest.execution;
+
+import dev.attest.api.CommittedState;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.ReadOnlyKeyValueStore;
+import dev.attest.api.WindowSpec;
+import dev.attest.api.WindowedSetSpec;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.InputProgress;
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.KeyValueReader;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** {@link CommittedState} over the task store's last commit. */
+final class CommittedView implements CommittedState {
+    private final StateReader reader;
+    private final long sequence;
+    private final InputProgress progress;
+    private final TypedStores stores;
+
+    CommittedView(
+            String applicationId, List<StoreDefinition> definitions, StateReader reader, @Nullable CommitPoint commit) {
+        this.reader = reader;
+        sequence = commit == null ? 0 : commit.header().sequence();
+        progress = commit == null ? InputProgress.INITIAL : commit.header().progress();
+        stores = new TypedStores(
+                applicationId,
+                definitions,
+                name -> new ReadOnlyEntries(reader.getKeyValueStore(name)),
+                progress::streamTimeMs);
+    }
+
+    @Override
+    public long getCommitSequence() {
+        return sequence;
+    }
+
+    @Override
+    public SortedMap<String, Long> getInputOffsets() {
+        SortedMap<String, Long> offsets = new TreeMap<>();
+        progress.positions().forEach((topic, position) -> offsets.put(topic, position.offset()));
+        return offsets;
+    }
+
+    @Override
+    public long getStreamTimeMs() {
+        return progress.streamTimeMs();
+    }
+
+    @Override
+    public <K, V> ReadOnlyKeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec) {
+        return stores.openKeyValueStore(spec);
+    }
+
+    @Override
+    public <K, M> boolean containsMember(WindowedSetSpec<K, M> spec, K key, M member) {
+        return reader.getWindowedSet(stores.getDefinition(spec.name(), StoreDefinition.Kind.WINDOWED_SET)
+                        .name())
+                .contains(
+                        stores.bind(spec, spec.keySerde()).encode(key),
+                        stores.bind(spec, spec.memberSerde()).encode(member),
+                        progress.streamTimeMs() / 1000);
+    }
+
+    @Override
+    public <K, V> @Nullable V getWindowValue(WindowSpec<K, V> spec, K key, long startMs) {
+        return stores.openWindowStore(spec).get(key, startMs);
+    }
+
+    private record ReadOnlyEntries(KeyValueReader entries) implements KeyValueBuffer {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return entries.get(key);
+        }
+
+        @Override
+        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
+            return entries.scan(from, to, limit);
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            delete(key);
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            throw new UnsupportedOperationException("committed state is read-only");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.attest.execution;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.LogReader;
+import dev.attest.program.ExecutionContext;
+import dev.attest.store.InputPosition;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** The fetched, unprocessed records of one input partition, and the position of the first of them. */
+final class InputQueue implements AutoCloseable {
+    private static final int NO_EPOCH = -1;
+
+    private final Cursor cursor;
+    private List<ConsumerRecord<byte[], byte[]>> records = List.of();
+    private int index;
+    /** The position before {@link #records}; {@link LogReader#EARLIEST} until the first batch of a new input. */
+    private InputPosition batchStart;
+
+    private InputPosition batchEnd;
+
+    InputQueue(String topic, ExecutionContext context) {
+        batchStart =
+                context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
+        batchEnd = batchStart;
+        cursor = context.reader()
+                .openCursor(new TopicPartition(topic, context.partition()), batchStart, context.wakeup());
+    }
+
+    /** Takes batches from the cursor until one has a record, and returns whether the queue has one. */
+    boolean fill() {
+        while (index == records.size()) {
+            Cursor.Batch batch = cursor.poll();
+            batchStart = batchEnd;
+            index = 0;
+            if (batch == null) {
+                records = List.of();
+                return false;
+            }
+            records = batch.records();
+            batchEnd = batch.next();
+        }
+        return true;
+    }
+
+    int size() {
+        return records.size() - index;
+    }
+
+    ConsumerRecord<byte[], byte[]> peek(int distance) {
+        return records.get(index + distance);
+    }
+
+    void removeFirst() {
+        index++;
+    }
+
+    InputPosition getPosition() {
+        if (index == records.size()) {
+            return batchEnd;
+        }
+        if (index == 0) {
+            return batchStart;
+        }
+        ConsumerRecord<byte[], byte[]> last = records.get(index - 1);
+        return new InputPosition(last.offset() + 1, last.leaderEpoch().orElse(NO_EPOCH));
+    }
+
+    long getLag() {
+        long offset = size() > 0 ? peek(0).offset() : batchEnd.offset();
+        return Math.max(0, cursor.getEndOffset() - Math.max(0, offset));
+    }
+
+    /** Returns whether the partition is known to have no further record. */
+    boolean isCaughtUp() {
+        return cursor.getEndOffset() >= 0 && getLag() == 0;
+    }
+
+    @Override
+    public void close() {
+        cursor.close();
+    }
+}

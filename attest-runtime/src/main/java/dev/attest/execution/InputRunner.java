@@ -1,0 +1,137 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
+import dev.attest.api.InputRecord;
+import dev.attest.api.Processor;
+import dev.attest.program.ProcessingException;
+import java.util.ArrayDeque;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes one input's records to its processor. A group of records is deserialized and prefetched ahead of that. */
+final class InputRunner<K, V> {
+    private static final int MAX_GROUP_RECORDS = 512;
+    private static final int MAX_GROUP_BYTES = 128 * 1024;
+
+    private final Application.InputBinding<K, V> binding;
+    private final String topic;
+    private final InputQueue queue;
+    private final TaskScope scope;
+    private final @Nullable DeadLetters deadLetters;
+    /** For each of the queue's first records, its {@link InputRecord} or the {@link Throwable} that makes it bad. */
+    private final ArrayDeque<Object> prepared = new ArrayDeque<>();
+
+    private @Nullable Processor<K, V> processor;
+
+    InputRunner(
+            Application.InputBinding<K, V> binding,
+            String topic,
+            InputQueue queue,
+            TaskScope scope,
+            @Nullable DeadLetters deadLetters) {
+        this.binding = binding;
+        this.topic = topic;
+        this.queue = queue;
+        this.scope = scope;
+        this.deadLetters = deadLetters;
+    }
+
+    String getTopic() {
+        return topic;
+    }
+
+    InputMode getMode() {
+        return binding.mode();
+    }
+
+    InputQueue getQueue() {
+        return queue;
+    }
+
+    /**
+     * Processes and removes the first record of the queue.
+     *
+     * @throws ProcessingException if the record is bad and cannot be dead-lettered; it then has no effect
+     */
+    void processFirst() {
+        Processor<K, V> current = getProcessor();
+        if (prepared.isEmpty()) {
+            prepareGroup(current);
+        }
+        ConsumerRecord<byte[], byte[]> source = queue.peek(0);
+        Object outcome = prepared.removeFirst();
+        Throwable failure = outcome instanceof Throwable cause ? cause : callProcessor(current, source, outcome);
+        if (failure != null) {
+            rejectRecord(source, failure);
+        }
+        scope.getTransaction().commit();
+        queue.removeFirst();
+    }
+
+    private Processor<K, V> getProcessor() {
+        if (processor == null) {
+            processor = scope.callFactory(binding.factory(), "processor of topic " + topic);
+        }
+        return processor;
+    }
+
+    private void prepareGroup(Processor<K, V> current) {
+        Deserializer<K> keys = binding.topic().keySerde().deserializer();
+        Deserializer<V> values = binding.topic().valueSerde().deserializer();
+        int recordCount = Math.min(queue.size(), MAX_GROUP_RECORDS);
+        long groupBytes = 0;
+        for (int index = 0; index < recordCount && groupBytes < MAX_GROUP_BYTES; index++) {
+            ConsumerRecord<byte[], byte[]> source = queue.peek(index);
+            groupBytes += StagedOutputs.getLength(source.value());
+            try {
+                InputRecord<K, V> record = new InputRecord<>(
+                        source,
+                        source.key() == null ? null : keys.deserialize(topic, source.headers(), source.key()),
+                        source.value() == null ? null : values.deserialize(topic, source.headers(), source.value()));
+                current.prefetch(record);
+                prepared.addLast(record);
+            } catch (Throwable cause) {
+                scope.getTransaction().abort(cause);
+                prepared.addLast(cause);
+            }
+        }
+    }
+
+    @SuppressWarnings("unchecked") // prepareGroup() adds no other InputRecord.
+    private @Nullable Throwable callProcessor(
+            Processor<K, V> current, ConsumerRecord<byte[], byte[]> source, Object record) {
+        scope.getOutputs().setDefaults(source.timestamp(), source.headers());
+        scope.getTransaction().begin();
+        try {
+            current.process((InputRecord<K, V>) record);
+            return null;
+        } catch (Throwable cause) {
+            scope.getTransaction().abort(cause);
+            // The processor's fields can reflect the writes that were just discarded.
+            processor = null;
+            return cause;
+        }
+    }
+
+    private void rejectRecord(ConsumerRecord<byte[], byte[]> source, Throwable cause) {
+        Throwable haltCause = cause;
+        if (deadLetters != null) {
+            scope.getTransaction().begin();
+            try {
+                deadLetters.addRecord(source, cause);
+                return;
+            } catch (RecordTooLargeException e) {
+                scope.getTransaction().abort(e);
+                e.addSuppressed(cause);
+                haltCause = e;
+            }
+        }
+        throw new ProcessingException(
+                "processing failed for topic " + topic + ", partition " + source.partition() + ", offset "
+                        + source.offset() + ": " + haltCause,
+                haltCause);
+    }
+}

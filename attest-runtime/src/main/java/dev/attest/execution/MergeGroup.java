@@ -1,0 +1,44 @@
+package dev.attest.execution;
+
+import dev.attest.api.InputMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Inputs that are interleaved by timestamp. An unmerged input is a group by itself. */
+final class MergeGroup {
+    private final InputRunner<?, ?>[] inputs;
+
+    private MergeGroup(List<InputRunner<?, ?>> inputs) {
+        this.inputs = inputs.toArray(InputRunner<?, ?>[]::new);
+    }
+
+    static List<MergeGroup> createGroups(List<InputRunner<?, ?>> inputs) {
+        List<MergeGroup> groups = new ArrayList<>();
+        groups.add(new MergeGroup(inputs.stream()
+                .filter(input -> input.getMode() == InputMode.MERGED)
+                .toList()));
+        inputs.stream()
+                .filter(input -> input.getMode() != InputMode.MERGED)
+                .forEach(input -> groups.add(new MergeGroup(List.of(input))));
+        return groups;
+    }
+
+    /** Returns the input whose first record is next, or null if there is none or an earlier one may be unfetched. */
+    @Nullable
+    InputRunner<?, ?> selectInput() {
+        InputRunner<?, ?> earliest = null;
+        for (InputRunner<?, ?> input : inputs) {
+            InputQueue queue = input.getQueue();
+            if (!queue.fill()) {
+                if (!queue.isCaughtUp()) {
+                    return null;
+                }
+            } else if (earliest == null
+                    || queue.peek(0).timestamp() < earliest.getQueue().peek(0).timestamp()) {
+                earliest = input;
+            }
+        }
+        return earliest;
+    }
+}

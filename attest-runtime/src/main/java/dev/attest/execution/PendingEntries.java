@@ -1,0 +1,129 @@
+package dev.attest.execution;
+
+import dev.attest.store.KeyValueBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A key-value store with the writes of the current {@link RecordTransaction} on top. */
+final class PendingEntries implements KeyValueBuffer, RecordTransaction.Participant {
+    /** Marks a deletion, by identity. */
+    private static final byte[] TOMBSTONE = new byte[0];
+
+    private final KeyValueBuffer store;
+    private final RecordTransaction transaction;
+    // Most calls write one key, which stays out of the map: at most one of onlyKey and writes is in use.
+    private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private byte @Nullable [] onlyKey;
+    private byte[] onlyValue = TOMBSTONE;
+
+    PendingEntries(KeyValueBuffer store, RecordTransaction transaction) {
+        this.store = store;
+        this.transaction = transaction;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        byte[] pending = Arrays.equals(key, onlyKey) ? onlyValue : writes.get(key);
+        if (pending != null) {
+            return pending == TOMBSTONE ? null : pending;
+        }
+        try {
+            return store.get(key);
+        } catch (RuntimeException e) {
+            throw transaction.recordStoreFailure(e);
+        }
+    }
+
+    @Override
+    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
+        moveOnlyKeyToMap();
+        List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+        byte[] start = from;
+        while (entries.size() < limit && (to == null || Arrays.compareUnsigned(start, to) < 0)) {
+            List<Map.Entry<byte[], byte[]>> page = scanStore(start, to, limit);
+            boolean isLastPage = page.size() < limit;
+            byte[] end =
+                    isLastPage ? to : Scans.getSuccessor(page.get(limit - 1).getKey());
+            entries.addAll(overlay(page, end == null ? writes.tailMap(start) : writes.subMap(start, end)));
+            if (isLastPage || end == null) {
+                break;
+            }
+            start = end;
+        }
+        return entries.subList(0, Math.min(limit, entries.size()));
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        if (onlyKey == null && writes.isEmpty()) {
+            transaction.enlist(this);
+            onlyKey = key;
+            onlyValue = value;
+        } else {
+            moveOnlyKeyToMap();
+            writes.put(key, value);
+        }
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        put(key, TOMBSTONE);
+    }
+
+    @Override
+    public void applyWrites() {
+        if (onlyKey != null) {
+            applyWrite(onlyKey, onlyValue);
+        } else {
+            writes.forEach(this::applyWrite);
+        }
+        discardWrites();
+    }
+
+    @Override
+    public void discardWrites() {
+        onlyKey = null;
+        writes.clear();
+    }
+
+    private void applyWrite(byte[] key, byte[] value) {
+        if (value == TOMBSTONE) {
+            store.delete(key);
+        } else {
+            store.put(key, value);
+        }
+    }
+
+    private void moveOnlyKeyToMap() {
+        if (onlyKey != null) {
+            writes.put(onlyKey, onlyValue);
+            onlyKey = null;
+        }
+    }
+
+    private List<Map.Entry<byte[], byte[]>> scanStore(byte[] from, byte @Nullable [] to, int limit) {
+        try {
+            return store.scan(from, to, limit);
+        } catch (RuntimeException e) {
+            throw transaction.recordStoreFailure(e);
+        }
+    }
+
+    private static List<Map.Entry<byte[], byte[]>> overlay(
+            List<Map.Entry<byte[], byte[]>> page, SortedMap<byte[], byte[]> pending) {
+        if (pending.isEmpty()) {
+            return page;
+        }
+        SortedMap<byte[], byte[]> merged = new TreeMap<>(pending);
+        page.forEach(entry -> merged.putIfAbsent(entry.getKey(), entry.getValue()));
+        return merged.entrySet().stream()
+                .filter(entry -> entry.getValue() != TOMBSTONE)
+                .toList();
+    }
+}

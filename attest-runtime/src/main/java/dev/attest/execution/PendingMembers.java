@@ -1,0 +1,104 @@
+package dev.attest.execution;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.store.WindowedSetBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A windowed set with the additions of the current {@link RecordTransaction} on top. They all have live stamps. */
+final class PendingMembers implements WindowedSetBuffer, RecordTransaction.Participant {
+    private final WindowedSetBuffer store;
+    private final RecordTransaction transaction;
+    // Most calls add one pair, which stays out of the map.
+    private @Nullable Addition first;
+    private @Nullable Set<Addition> others;
+
+    PendingMembers(WindowedSetBuffer store, RecordTransaction transaction) {
+        this.store = store;
+        this.transaction = transaction;
+    }
+
+    @Override
+    public boolean contains(byte[] key, byte[] member, long streamTimeSeconds) {
+        if (first != null) {
+            Addition probe = new Addition(key, member, 0);
+            if (first.equals(probe) || (others != null && others.contains(probe))) {
+                return true;
+            }
+        }
+        try {
+            return store.contains(key, member, streamTimeSeconds);
+        } catch (RuntimeException e) {
+            throw transaction.recordStoreFailure(e);
+        }
+    }
+
+    @Override
+    public void prefetch(byte[] key, byte[] member) {
+        try {
+            store.prefetch(key, member);
+        } catch (RuntimeException e) {
+            throw transaction.recordStoreFailure(e);
+        }
+    }
+
+    @Override
+    public void add(byte[] key, byte[] member, long stampSeconds) {
+        Addition addition = new Addition(key, member, stampSeconds);
+        if (first == null) {
+            transaction.enlist(this);
+            first = addition;
+            return;
+        }
+        if (others == null) {
+            others = new LinkedHashSet<>();
+        }
+        others.add(addition);
+    }
+
+    @Override
+    public void applyWrites() {
+        applyAddition(Objects.requireNonNull(first));
+        if (others != null) {
+            others.forEach(this::applyAddition);
+        }
+        discardWrites();
+    }
+
+    @Override
+    public void discardWrites() {
+        first = null;
+        others = null;
+    }
+
+    private void applyAddition(Addition addition) {
+        store.add(addition.key, addition.member, addition.stampSeconds);
+    }
+
+    /** Equal to another addition of the same pair, whatever its stamp. */
+    private static final class Addition {
+        private final byte[] key;
+        private final byte[] member;
+        private final long stampSeconds;
+
+        Addition(byte[] key, byte[] member, long stampSeconds) {
+            this.key = key;
+            this.member = member;
+            this.stampSeconds = stampSeconds;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Addition that && Arrays.equals(member, that.member) && Arrays.equals(key, that.key);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * Hashing.xxh3_64().hashBytesToInt(key)
+                    + Hashing.xxh3_64().hashBytesToInt(member);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.StoreSpec;
+import dev.attest.api.TimerHandler;
+import dev.attest.api.WindowHandler;
+import dev.attest.program.ProcessingException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Fires timers, closes windows and expires entries, one at a time and in the order of their times. */
+final class Scheduler {
+    private interface Action {
+        void run(byte[] queueKey) throws Exception;
+    }
+
+    /** @param timestampOffsetMs what is added to an entry's due time to give the timestamp of its outputs */
+    private record Schedule(String subject, DueQueue queue, long timestampOffsetMs, Action action) {}
+
+    private final TaskScope scope;
+    private final List<Schedule> schedules = new ArrayList<>();
+
+    /** Opens the queues and calls the handler factories. */
+    Scheduler(Application application, TaskScope scope) {
+        this.scope = scope;
+        // A factory can look up any store, so all queues are opened first.
+        List<Supplier<Schedule>> factories = new ArrayList<>();
+        for (StoreSpec store : application.stores()) {
+            if (store instanceof KeyValueSpec<?, ?> spec && spec.timeToLive() != null) {
+                factories.add(prepareExpiry(spec, spec.timeToLive()));
+            }
+        }
+        application.timers().forEach(binding -> factories.add(prepareTimers(binding)));
+        application.windows().forEach(binding -> factories.add(prepareWindows(binding)));
+        factories.forEach(factory -> schedules.add(factory.get()));
+    }
+
+    /** Runs the earliest entry that stream time has reached, and returns whether there was one. */
+    boolean runNextDue() {
+        Schedule earliest = null;
+        byte[] earliestKey = null;
+        long limitMs = scope.getStreamTimeMs();
+        for (int index = 0; index < schedules.size(); index++) {
+            Schedule schedule = schedules.get(index);
+            byte[] key = schedule.queue().peekKey();
+            if (key != null && TimePrefix.getTimeMs(key) <= limitMs) {
+                earliest = schedule;
+                earliestKey = key;
+                limitMs = TimePrefix.getTimeMs(key) - 1;
+            }
+        }
+        if (earliest == null || earliestKey == null) {
+            return false;
+        }
+        runAction(earliest, earliestKey);
+        return true;
+    }
+
+    private void runAction(Schedule schedule, byte[] queueKey) {
+        long dueMs = TimePrefix.getTimeMs(queueKey);
+        RecordTransaction transaction = scope.getTransaction();
+        scope.getOutputs().setDefaults(dueMs + schedule.timestampOffsetMs(), null);
+        transaction.begin();
+        try {
+            schedule.action().run(queueKey);
+        } catch (Throwable cause) {
+            transaction.abort(cause);
+            throw new ProcessingException(
+                    "the " + schedule.subject() + " failed for an entry due at " + dueMs + " ms: " + cause, cause);
+        }
+        transaction.commit();
+    }
+
+    private Supplier<Schedule> prepareExpiry(KeyValueSpec<?, ?> spec, Duration timeToLive) {
+        DueQueue queue = scope.openQueue(StoreLayout.getExpiryIndexName(spec));
+        return () -> new Schedule(
+                "expiry of store " + spec.name(),
+                queue,
+                0,
+                scope.getStores().openExpiringStore(spec, timeToLive)::expireEntry);
+    }
+
+    private <K> Supplier<Schedule> prepareTimers(Application.TimerBinding<K> binding) {
+        DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
+        String subject = "handler of timers " + binding.spec().name();
+        return () -> {
+            TypedTimers<K> timers = scope.getStores().openTimers(binding.spec());
+            TimerHandler<K> handler = scope.callFactory(binding.factory(), subject);
+            return new Schedule(subject, queue, 0, key -> timers.fireTimer(key, handler));
+        };
+    }
+
+    private <K, V> Supplier<Schedule> prepareWindows(Application.WindowBinding<K, V> binding) {
+        DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
+        String subject = "handler of windows " + binding.spec().name();
+        long timestampOffsetMs = -binding.spec().grace().toMillis() - 1;
+        return () -> {
+            TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(binding.spec());
+            WindowHandler<K, V> handler = scope.callFactory(binding.factory(), subject);
+            return new Schedule(subject, queue, timestampOffsetMs, key -> windows.closeWindow(key, handler));
+        };
+    }
+}

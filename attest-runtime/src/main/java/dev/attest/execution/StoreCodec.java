@@ -1,0 +1,31 @@
+package dev.attest.execution;
+
+import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serializer;
+
+/** A Serde bound to one store. */
+final class StoreCodec<T> {
+    private final String topic;
+    private final Serializer<T> serializer;
+    private final Deserializer<T> deserializer;
+
+    StoreCodec(String topic, Serde<T> serde) {
+        this.topic = topic;
+        serializer = serde.serializer();
+        deserializer = serde.deserializer();
+    }
+
+    byte[] encode(T object) {
+        byte[] bytes = serializer.serialize(topic, object);
+        if (bytes == null) {
+            throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");
+        }
+        return bytes;
+    }
+
+    /** Decodes {@code bytes}, which the result can share: the caller must not pass an array that the store holds. */
+    T decode(byte[] bytes) {
+        return deserializer.deserialize(topic, bytes);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.StoreSpec;
+import dev.attest.api.TimerSpec;
+import dev.attest.api.WindowSpec;
+import dev.attest.api.WindowedSetSpec;
+import dev.attest.store.StoreDefinition;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Maps the application's stores to the task store's. A stored name carries every part of a definition that existing
+ * data depends on, after a '#' that no user's name has. An incompatible change therefore leaves a stored name undeclared,
+ * which the task store refuses, and internal entries never share a store with the user's.
+ */
+final class StoreLayout {
+    private StoreLayout() {}
+
+    static List<StoreDefinition> listDefinitions(Application application) {
+        List<StoreDefinition> definitions = new ArrayList<>();
+        for (StoreSpec store : application.stores()) {
+            if (store instanceof WindowedSetSpec<?, ?> set) {
+                definitions.add(new StoreDefinition(
+                        set.name(),
+                        StoreDefinition.Kind.WINDOWED_SET,
+                        set.window().toSeconds()));
+            } else if (store instanceof KeyValueSpec<?, ?> keyValue) {
+                definitions.add(defineKeyValue(getName(keyValue)));
+                if (keyValue.timeToLive() != null) {
+                    definitions.add(defineKeyValue(getExpiryIndexName(keyValue)));
+                }
+            }
+        }
+        application.timers().forEach(timers -> definitions.add(defineKeyValue(getName(timers.spec()))));
+        application.windows().forEach(windows -> definitions.add(defineKeyValue(getName(windows.spec()))));
+        return List.copyOf(definitions);
+    }
+
+    static String getName(KeyValueSpec<?, ?> spec) {
+        return spec.timeToLive() == null ? spec.name() : spec.name() + "#time-to-live";
+    }
+
+    static String getName(TimerSpec<?> spec) {
+        return spec.name() + "#timers";
+    }
+
+    static String getName(WindowSpec<?, ?> spec) {
+        return spec.name() + "#windows(size=" + spec.size().toMillis() + "ms,advance="
+                + spec.advance().toMillis() + "ms,grace=" + spec.grace().toMillis() + "ms)";
+    }
+
+    static String getExpiryIndexName(KeyValueSpec<?, ?> spec) {
+        return spec.name() + "#time-to-live-index";
+    }
+
+    private static StoreDefinition defineKeyValue(String name) {
+        return new StoreDefinition(name, StoreDefinition.Kind.KEY_VALUE, 0);
+    }
+}

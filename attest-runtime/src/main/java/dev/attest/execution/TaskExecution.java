@@ -1,0 +1,177 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
+import dev.attest.api.Partitioning;
+import dev.attest.log.LogReader;
+import dev.attest.log.Topics;
+import dev.attest.program.Execution;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.ProcessingException;
+import dev.attest.runtime.Clock;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StoreDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what one task does next: a due timer or the next record of an input, in slices of bounded work. */
+final class TaskExecution implements Execution {
+    private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
+    /** The work of a slice, in units of one small record or one timer. */
+    private static final int SLICE_UNITS = 512;
+
+    private static final int VALUE_BYTES_PER_UNIT = 256;
+    /** Ends the slice of a slow processor early. */
+    private static final long SLICE_TIMEOUT_MS = 2;
+
+    private static final int UNITS_PER_CLOCK_READ = 32;
+
+    private final Application application;
+    private final Clock clock;
+    private final TaskScope scope;
+    private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
+    private final List<MergeGroup> groups;
+    private @Nullable Scheduler scheduler;
+    private @Nullable ProcessingException failure;
+    private InputProgress drainedProgress;
+    private boolean hasUndrainedWork;
+    private long processedCount;
+
+    TaskExecution(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
+        this.application = application;
+        clock = context.clock();
+        drainedProgress = context.progress();
+        scope = new TaskScope(application, topics, definitions, context);
+        String deadLetterTopic = application.deadLetterTopic();
+        DeadLetters deadLetters = deadLetterTopic == null
+                ? null
+                : new DeadLetters(
+                        scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
+        for (Application.InputBinding<?, ?> binding : application.inputs()) {
+            String topic = binding.topic().resolveName(topics.applicationId());
+            inputs.add(new InputRunner<>(binding, topic, new InputQueue(topic, context), scope, deadLetters));
+        }
+        groups = MergeGroup.createGroups(inputs);
+    }
+
+    @Override
+    public boolean processInput() {
+        if (failure != null) {
+            throw failure;
+        }
+        try {
+            if (scheduler == null) {
+                scheduler = new Scheduler(application, scope);
+            }
+            boolean hasWorked = false;
+            for (MergeGroup group : groups) {
+                hasWorked |= processSlice(group, scheduler);
+            }
+            return hasWorked;
+        } catch (ProcessingException e) {
+            failure = e;
+            throw e;
+        }
+    }
+
+    @Override
+    public boolean hasStagedProgress() {
+        return hasUndrainedWork || !getProgress().equals(drainedProgress);
+    }
+
+    @Override
+    public long getStagedOutputBytes() {
+        return scope.getOutputs().getStagedBytes();
+    }
+
+    @Override
+    public Staged drain() {
+        drainedProgress = getProgress();
+        hasUndrainedWork = false;
+        return new Staged(scope.getOutputs().drainRecords(), drainedProgress);
+    }
+
+    @Override
+    public long getInputLag() {
+        long lag = 0;
+        for (InputRunner<?, ?> input : inputs) {
+            lag += input.getQueue().getLag();
+        }
+        return lag;
+    }
+
+    @Override
+    public long getProcessedCount() {
+        return processedCount;
+    }
+
+    @Override
+    public void close() {
+        inputs.forEach(input -> input.getQueue().close());
+    }
+
+    private boolean processSlice(MergeGroup group, Scheduler dueWork) {
+        long deadlineMs = clock.getMonotonicMs() + SLICE_TIMEOUT_MS;
+        long units = 0;
+        long nextClockRead = 1;
+        while (units < SLICE_UNITS) {
+            long stepUnits = dueWork.runNextDue() ? 1 : processNextRecord(group, dueWork);
+            if (stepUnits == 0) {
+                break;
+            }
+            hasUndrainedWork = true;
+            units += stepUnits;
+            if (units >= nextClockRead) {
+                if (clock.getMonotonicMs() >= deadlineMs) {
+                    break;
+                }
+                nextClockRead = units + UNITS_PER_CLOCK_READ;
+            }
+        }
+        return units > 0;
+    }
+
+    /** Processes the group's next record, or first what its timestamp makes due. Returns the units of work done. */
+    private long processNextRecord(MergeGroup group, Scheduler dueWork) {
+        InputRunner<?, ?> input = group.selectInput();
+        if (input == null) {
+            return 0;
+        }
+        ConsumerRecord<byte[], byte[]> record = input.getQueue().peek(0);
+        long previousTimeMs = scope.getStreamTimeMs();
+        if (record.timestamp() > previousTimeMs
+                && input.getMode() != InputMode.UNTIMED
+                && record.timestamp() <= clock.getEpochMs() + MAX_CLOCK_SKEW_MS) {
+            scope.setStreamTimeMs(record.timestamp());
+            if (dueWork.runNextDue()) {
+                return 1;
+            }
+        }
+        try {
+            input.processFirst();
+        } catch (ProcessingException e) {
+            scope.setStreamTimeMs(previousTimeMs);
+            throw e;
+        }
+        processedCount++;
+        return 1 + StagedOutputs.getLength(record.value()) / VALUE_BYTES_PER_UNIT;
+    }
+
+    /** Positions of topics that are no longer inputs are kept, so that adding one back repeats no record. */
+    private InputProgress getProgress() {
+        SortedMap<String, InputPosition> positions = new TreeMap<>(drainedProgress.positions());
+        for (InputRunner<?, ?> input : inputs) {
+            InputPosition position = input.getQueue().getPosition();
+            if (position.offset() != LogReader.EARLIEST) {
+                positions.put(input.getTopic(), position);
+            }
+        }
+        return new InputProgress(Collections.unmodifiableSortedMap(positions), scope.getStreamTimeMs());
+    }
+}

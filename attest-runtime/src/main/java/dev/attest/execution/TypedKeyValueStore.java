@@ -1,0 +1,75 @@
+package dev.attest.execution;
+
+import dev.attest.api.KeyValueStore;
+import dev.attest.store.KeyValueBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link KeyValueStore} over serialized entries. */
+class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
+    final KeyValueBuffer entries;
+    private final StoreCodec<K> keys;
+    private final StoreCodec<V> values;
+
+    TypedKeyValueStore(KeyValueBuffer entries, StoreCodec<K> keys, StoreCodec<V> values) {
+        this.entries = entries;
+        this.keys = keys;
+        this.values = values;
+    }
+
+    @Override
+    public final @Nullable V get(K key) {
+        byte[] stored = entries.get(keys.encode(key));
+        return stored == null || !isLive(stored) ? null : values.decode(copyValue(stored));
+    }
+
+    @Override
+    public final Stream<Map.Entry<K, V>> scan(@Nullable K from, @Nullable K to) {
+        return scanRange(from == null ? Scans.FIRST_KEY : keys.encode(from), to == null ? null : keys.encode(to));
+    }
+
+    @Override
+    public final Stream<Map.Entry<K, V>> scanPrefix(K prefix) {
+        byte[] from = keys.encode(prefix);
+        return scanRange(from, Scans.getPrefixEnd(from));
+    }
+
+    @Override
+    public final void put(K key, @Nullable V value) {
+        if (value == null) {
+            delete(key);
+        } else {
+            writeValue(keys.encode(key), values.encode(value));
+        }
+    }
+
+    @Override
+    public final void delete(K key) {
+        entries.delete(keys.encode(key));
+    }
+
+    boolean isLive(byte[] stored) {
+        return true;
+    }
+
+    /** Returns the serialized value in a new array: user code that modifies it must not reach committed state. */
+    byte[] copyValue(byte[] stored) {
+        return stored.clone();
+    }
+
+    void writeValue(byte[] key, byte[] value) {
+        entries.put(key, value);
+    }
+
+    private Stream<Map.Entry<K, V>> scanRange(byte[] from, byte @Nullable [] to) {
+        if (to != null && Arrays.compareUnsigned(from, to) >= 0) {
+            return Stream.empty();
+        }
+        return Scans.streamRange(entries, from, to)
+                .filter(entry -> isLive(entry.getValue()))
+                .map(entry ->
+                        Map.entry(keys.decode(entry.getKey().clone()), values.decode(copyValue(entry.getValue()))));
+    }
+}

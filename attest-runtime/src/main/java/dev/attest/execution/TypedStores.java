@@ -1,0 +1,83 @@
+package dev.attest.execution;
+
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.StoreSpec;
+import dev.attest.api.TimerSpec;
+import dev.attest.api.WindowSpec;
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.StoreDefinition;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.serialization.Serde;
+
+/** Creates the typed views of a task's stores, for user code that processes input or reads committed state. */
+final class TypedStores {
+    private final String applicationId;
+    private final List<StoreDefinition> definitions;
+    private final Function<String, KeyValueBuffer> keyValueStores;
+    private final LongSupplier streamTimeMs;
+
+    TypedStores(
+            String applicationId,
+            List<StoreDefinition> definitions,
+            Function<String, KeyValueBuffer> keyValueStores,
+            LongSupplier streamTimeMs) {
+        this.applicationId = applicationId;
+        this.definitions = definitions;
+        this.keyValueStores = keyValueStores;
+        this.streamTimeMs = streamTimeMs;
+    }
+
+    <K, V> TypedKeyValueStore<K, V> openKeyValueStore(KeyValueSpec<K, V> spec) {
+        Duration timeToLive = spec.timeToLive();
+        if (timeToLive != null) {
+            return openExpiringStore(spec, timeToLive);
+        }
+        return new TypedKeyValueStore<>(
+                getEntries(StoreLayout.getName(spec)), bind(spec, spec.keySerde()), bind(spec, spec.valueSerde()));
+    }
+
+    <K, V> ExpiringKeyValueStore<K, V> openExpiringStore(KeyValueSpec<K, V> spec, Duration timeToLive) {
+        return new ExpiringKeyValueStore<>(
+                getEntries(StoreLayout.getName(spec)),
+                getEntries(StoreLayout.getExpiryIndexName(spec)),
+                bind(spec, spec.keySerde()),
+                bind(spec, spec.valueSerde()),
+                timeToLive.toMillis(),
+                streamTimeMs);
+    }
+
+    <K> TypedTimers<K> openTimers(TimerSpec<K> spec) {
+        return new TypedTimers<>(getEntries(StoreLayout.getName(spec)), bind(spec, spec.keySerde()));
+    }
+
+    <K, V> TypedWindowStore<K, V> openWindowStore(WindowSpec<K, V> spec) {
+        return new TypedWindowStore<>(
+                getEntries(StoreLayout.getName(spec)),
+                bind(spec, spec.keySerde()),
+                bind(spec, spec.valueSerde()),
+                spec,
+                streamTimeMs);
+    }
+
+    <T> StoreCodec<T> bind(StoreSpec spec, Serde<T> serde) {
+        return new StoreCodec<>(applicationId + "-" + spec.name(), serde);
+    }
+
+    /** Returns the declared definition, or throws {@link IllegalArgumentException}. */
+    StoreDefinition getDefinition(String name, StoreDefinition.Kind kind) {
+        for (StoreDefinition definition : definitions) {
+            if (definition.name().equals(name) && definition.kind() == kind) {
+                return definition;
+            }
+        }
+        throw new IllegalArgumentException("the application does not declare the " + kind + " store " + name);
+    }
+
+    private KeyValueBuffer getEntries(String name) {
+        return keyValueStores.apply(
+                getDefinition(name, StoreDefinition.Kind.KEY_VALUE).name());
+    }
+}
