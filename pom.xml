@@ -204,6 +204,13 @@
   </build>
 
   <profiles>
+    <!-- The Flink peer of the benchmarks. It is opt-in because it downloads about 200 MB. -->
+    <profile>
+      <id>flink</id>
+      <modules>
+        <module>attest-bench-flink</module>
+      </modules>
+    </profile>
     <!-- Spotless and Error Prone on all code, NullAway on the source. -Dquick skips them. -->
     <profile>
       <id>static-checks</id>

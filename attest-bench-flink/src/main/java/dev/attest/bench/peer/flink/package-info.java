@@ -1,0 +1,5 @@
+/** The payments job on Apache Flink, tuned. docs/peers.md gives the reason for each setting. */
+@NullMarked
+package dev.attest.bench.peer.flink;
+
+import org.jspecify.annotations.NullMarked;

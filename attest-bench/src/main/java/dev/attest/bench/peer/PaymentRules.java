@@ -1,0 +1,66 @@
+package dev.attest.bench.peer;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Deduplicates the payments of one partition and keeps a running total per merchant and currency. */
+public final class PaymentRules {
+    private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
+    // A total's key has at least 4 bytes, so this key cannot collide with one.
+    private static final byte[] STREAM_TIME_KEY = {0};
+
+    private final PaymentParser payment = new PaymentParser();
+    private final ResultWriter writer = new ResultWriter();
+    private final PaymentState state;
+    private final int partition;
+    private final long windowSeconds;
+    private long streamTimeSeconds;
+
+    public PaymentRules(PaymentState state, int partition, long windowSeconds) {
+        this.state = state;
+        this.partition = partition;
+        this.windowSeconds = windowSeconds;
+        byte[] storedTime = state.getTotal(STREAM_TIME_KEY);
+        streamTimeSeconds = storedTime == null ? 0 : ByteBuffer.wrap(storedTime).getLong();
+    }
+
+    /** Advances stream time to {@code timestampMs}, unless that is more than 1 hour after {@code clockMs}. */
+    public void advanceStreamTime(long timestampMs, long clockMs) {
+        long seconds = timestampMs / 1000;
+        if (seconds > streamTimeSeconds && timestampMs <= clockMs + MAX_CLOCK_SKEW_MS) {
+            streamTimeSeconds = seconds;
+            state.putTotal(
+                    STREAM_TIME_KEY, ByteBuffer.allocate(8).putLong(seconds).array());
+        }
+    }
+
+    /** Applies the input record at {@code offset} to the state and returns its result as JSON. */
+    public byte[] applyRecord(byte @Nullable [] key, byte @Nullable [] value, long offset) {
+        String reason = payment.parseRecord(key, value);
+        return reason == null
+                ? applyPayment(Objects.requireNonNull(key), offset)
+                : writer.writeRejection(partition, offset, reason);
+    }
+
+    private byte[] applyPayment(byte[] merchant, long offset) {
+        byte[] totalKey = StateKeys.encodeTotalKey(merchant, payment.currency);
+        byte[] stored = state.getTotal(totalKey);
+        long total = stored == null ? 0 : ByteBuffer.wrap(stored).getLong(0);
+        long count = stored == null ? 0 : ByteBuffer.wrap(stored).getLong(8);
+        byte[] seenKey = StateKeys.encodeSeenKey(merchant, payment.paymentId);
+        if (state.getStamp(seenKey) >= streamTimeSeconds - windowSeconds) {
+            return writer.writePayment(partition, offset, true, payment, total, count);
+        }
+        try {
+            total = Math.addExact(total, payment.amountMinor);
+        } catch (ArithmeticException e) {
+            return writer.writeRejection(partition, offset, "total_minor would overflow 64 bits");
+        }
+        count++;
+        state.putStamp(seenKey, streamTimeSeconds);
+        state.putTotal(
+                totalKey, ByteBuffer.allocate(16).putLong(total).putLong(count).array());
+        return writer.writePayment(partition, offset, false, payment, total, count);
+    }
+}

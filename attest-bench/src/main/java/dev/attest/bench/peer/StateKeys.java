@@ -1,0 +1,54 @@
+package dev.attest.bench.peer;
+
+import java.util.Arrays;
+
+/** Binary store keys. */
+final class StateKeys {
+    private static final int UUID_TEXT_LENGTH = 36;
+    private static final int[] UUID_BYTE_INDEXES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
+    // Neither separator occurs in valid UTF-8, so the merchant ID needs no length prefix.
+    private static final byte UUID_SEPARATOR = (byte) 0xfe;
+    private static final byte TEXT_SEPARATOR = (byte) 0xff;
+    private static final byte[] HEX_VALUES = new byte[256];
+
+    static {
+        Arrays.fill(HEX_VALUES, (byte) -1);
+        for (byte digit = 0; digit < 16; digit++) {
+            HEX_VALUES[Character.forDigit(digit, 16)] = digit;
+        }
+    }
+
+    private StateKeys() {}
+
+    static byte[] encodeTotalKey(byte[] merchant, byte[] currency) {
+        byte[] key = Arrays.copyOf(merchant, merchant.length + currency.length);
+        System.arraycopy(currency, 0, key, merchant.length, currency.length);
+        return key;
+    }
+
+    /** Packs a lower-case UUID into 16 bytes and stores any other {@code paymentId} unchanged. */
+    static byte[] encodeSeenKey(byte[] merchant, byte[] paymentId) {
+        if (paymentId.length == UUID_TEXT_LENGTH
+                && paymentId[8] == '-'
+                && paymentId[13] == '-'
+                && paymentId[18] == '-'
+                && paymentId[23] == '-') {
+            byte[] key = Arrays.copyOf(merchant, merchant.length + 1 + UUID_BYTE_INDEXES.length);
+            int keyIndex = merchant.length;
+            key[keyIndex++] = UUID_SEPARATOR;
+            int signBits = 0;
+            for (int index : UUID_BYTE_INDEXES) {
+                int value = (HEX_VALUES[paymentId[index] & 0xff] << 4) | HEX_VALUES[paymentId[index + 1] & 0xff];
+                signBits |= value;
+                key[keyIndex++] = (byte) value;
+            }
+            if (signBits >= 0) {
+                return key;
+            }
+        }
+        byte[] key = Arrays.copyOf(merchant, merchant.length + 1 + paymentId.length);
+        key[merchant.length] = TEXT_SEPARATOR;
+        System.arraycopy(paymentId, 0, key, merchant.length + 1, paymentId.length);
+        return key;
+    }
+}

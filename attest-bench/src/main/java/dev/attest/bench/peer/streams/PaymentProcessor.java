@@ -1,0 +1,36 @@
+package dev.attest.bench.peer.streams;
+
+import dev.attest.bench.peer.PaymentRules;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
+
+/** Runs {@link PaymentRules} on the stores of one task. */
+final class PaymentProcessor extends ContextualProcessor<byte[], byte[], byte[], byte[]> {
+    private final long windowSeconds;
+
+    @SuppressWarnings("NullAway.Init") // Kafka Streams calls init() before process().
+    private PaymentRules rules;
+
+    PaymentProcessor(long windowSeconds) {
+        this.windowSeconds = windowSeconds;
+    }
+
+    @Override
+    public void init(ProcessorContext<byte[], byte[]> context) {
+        super.init(context);
+        StreamsState state = new StreamsState(
+                context.getStateStore(StreamsState.TOTALS_STORE),
+                context.getStateStore(StreamsState.SEEN_STORE),
+                windowSeconds);
+        rules = new PaymentRules(state, context.taskId().partition(), windowSeconds);
+    }
+
+    @Override
+    public void process(Record<byte[], byte[]> record) {
+        // The built-in stream time has no limit on future timestamps, so the rules keep their own.
+        rules.advanceStreamTime(record.timestamp(), context().currentSystemTimeMs());
+        long offset = context().recordMetadata().orElseThrow().offset();
+        context().forward(record.withValue(rules.applyRecord(record.key(), record.value(), offset)));
+    }
+}

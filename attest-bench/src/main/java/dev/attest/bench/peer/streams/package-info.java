@@ -1,0 +1,5 @@
+/** The payments job on Kafka Streams, tuned. docs/peers.md gives the reason for each setting. */
+@NullMarked
+package dev.attest.bench.peer.streams;
+
+import org.jspecify.annotations.NullMarked;
