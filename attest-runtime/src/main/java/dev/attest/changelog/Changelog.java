@@ -1,0 +1,29 @@
+package dev.attest.changelog;
+
+import dev.attest.log.Log;
+import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.CommitHeader;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** One task's changelog partition, with the means to reach it. */
+public record Changelog(TopicPartition partition, Log log, LogReader reader, Scheduling scheduling) {
+    public Request<OffsetRange> requestOffsets() {
+        return new Request<>("list the offsets of " + partition, scheduling, () -> log.getOffsets(partition));
+    }
+
+    /** Checks that the log start has not passed the commits that rebuild the state at {@code lastCommit}. */
+    public void checkLogStart(long logStart, @Nullable CommitHeader lastCommit) {
+        if (logStart > (lastCommit == null ? 0 : lastCommit.rebuildStart().offset())) {
+            throw new LogDamageException(partition + " starts at offset " + logStart
+                    + (lastCommit == null
+                            ? " and has no commit"
+                            : ", but a rebuild needs it from offset "
+                                    + lastCommit.rebuildStart().offset())
+                    + ": records were deleted");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.attest.changelog;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.PositionLostException;
+import dev.attest.store.CommitRecordDecoder;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.InputPosition;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Reads committed records from a changelog partition: the only source of {@link CommittedRecord}s but the committer. */
+public final class CommitReader implements AutoCloseable {
+    private final TopicPartition partition;
+    private final Cursor cursor;
+    private final CommitRecordDecoder decoder = new CommitRecordDecoder();
+    private Cursor.@Nullable Batch batch;
+    private int nextIndex;
+    private long position;
+    private long readBytes;
+    private @Nullable Barrier barrier;
+    private boolean hasPassedBarrier;
+
+    public CommitReader(Changelog changelog, long startOffset) {
+        partition = changelog.partition();
+        position = startOffset;
+        cursor = changelog
+                .reader()
+                .openCursor(partition, new InputPosition(startOffset, -1), changelog.scheduling()::wake);
+    }
+
+    /** Watches for {@code expected}, which has not been read yet. */
+    public void expectBarrier(@Nullable Barrier expected) {
+        barrier = expected;
+        hasPassedBarrier = false;
+    }
+
+    public boolean hasPassedBarrier() {
+        return hasPassedBarrier;
+    }
+
+    /** Returns the offset after the last record read. */
+    public long getPosition() {
+        return position;
+    }
+
+    /** Returns the offsets between the position and the last stable offset, or -1 if unknown. */
+    public long getLag() {
+        long endOffset = cursor.getEndOffset();
+        return endOffset < 0 ? -1 : Math.max(0, endOffset - position);
+    }
+
+    public long getReadBytes() {
+        return readBytes;
+    }
+
+    /**
+     * Returns the next commit, or null if none has been fetched.
+     *
+     * @throws PositionLostException if the position is outside the log
+     * @throws LogDamageException if a record is malformed
+     */
+    public @Nullable CommittedRecord poll() {
+        while (batch != null || (batch = cursor.poll()) != null) {
+            while (nextIndex < batch.records().size()) {
+                CommittedRecord commit = readRecord(batch.records().get(nextIndex++));
+                if (commit != null) {
+                    return commit;
+                }
+            }
+            position = batch.next().offset();
+            batch = null;
+            nextIndex = 0;
+        }
+        return null;
+    }
+
+    private @Nullable CommittedRecord readRecord(ConsumerRecord<byte[], byte[]> record) {
+        position = record.offset() + 1;
+        if (record.key() != null || record.value() == null) {
+            hasPassedBarrier |= barrier != null && barrier.matches(record);
+            return null;
+        }
+        readBytes += record.value().length;
+        try {
+            CommitRecordDecoder.Decoded decoded = decoder.addPart(record.offset(), record.value());
+            return decoded == null ? null : new CommittedRecord(decoded.record(), decoded.offset());
+        } catch (CorruptionException e) {
+            throw new LogDamageException(
+                    partition + " has an unreadable record at offset " + record.offset() + ": " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        cursor.close();
+    }
+}

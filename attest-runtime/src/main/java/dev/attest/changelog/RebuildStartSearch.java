@@ -1,0 +1,78 @@
+package dev.attest.changelog;
+
+import dev.attest.log.OffsetRange;
+import dev.attest.log.PositionLostException;
+import dev.attest.runtime.Request;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommittedRecord;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the offset from which the log can rebuild a task, by reading the end of the changelog. No files are deleted
+ * before this search has succeeded, since they may be the last copy.
+ */
+public final class RebuildStartSearch implements AutoCloseable {
+    private static final int SPAN_FACTOR = 8;
+
+    private final Changelog changelog;
+    private final Request<OffsetRange> offsets;
+    private final long minimumEnd;
+    private long span = SPAN_FACTOR;
+    private @Nullable CommitReader reader;
+    private @Nullable CommitHeader lastCommit;
+
+    /** Reads at least up to {@code minimumEnd}. */
+    public RebuildStartSearch(Changelog changelog, long minimumEnd) {
+        this.changelog = changelog;
+        this.minimumEnd = minimumEnd;
+        offsets = changelog.requestOffsets();
+    }
+
+    public long getMinimumEnd() {
+        return minimumEnd;
+    }
+
+    /**
+     * Returns the offset, or -1 while the search continues.
+     *
+     * @throws LogDamageException if the log start is past the rebuild start; not yet proof, since an owner
+     *     may have committed and truncated during the search
+     * @throws PositionLostException if the log was truncated during the search
+     */
+    public long poll() {
+        if (!offsets.poll()) {
+            return -1;
+        }
+        long start = offsets.getResult().start();
+        if (start == 0) {
+            return 0;
+        }
+        long end = Math.max(minimumEnd, offsets.getResult().end());
+        long from = Math.max(start, end - span);
+        if (reader == null) {
+            reader = new CommitReader(changelog, from);
+        }
+        for (CommittedRecord commit = reader.poll(); commit != null; commit = reader.poll()) {
+            lastCommit = commit.record().getHeader();
+        }
+        if (reader.getPosition() < end) {
+            return -1;
+        }
+        if (lastCommit == null && from > start) {
+            close();
+            span *= SPAN_FACTOR;
+            return poll();
+        }
+        changelog.checkLogStart(start, lastCommit);
+        return Objects.requireNonNull(lastCommit).rebuildStart().offset();
+    }
+
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.attest.commit;
+
+import dev.attest.log.Log;
+import dev.attest.runtime.Backoff;
+import dev.attest.runtime.RandomIds;
+import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.task.WorkerListener;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one thread supplied with a session, and commits its tasks' staged work, one transaction at a time. */
+public final class Committer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
+
+    private final Log log;
+    private final WorkerSettings settings;
+    private final Scheduling scheduling;
+    private final RandomGenerator random;
+    private final WorkerListener listener;
+    private final Backoff sessionBackoff = new Backoff(50, 1_000);
+    private final Set<Participant> staged = new LinkedHashSet<>();
+    private @Nullable Session session;
+    private @Nullable Transaction transaction;
+    private long nextSessionMs = Long.MIN_VALUE;
+    private long nextCommitMs = Long.MIN_VALUE;
+    private long stagedBytes;
+    private long stalledSinceMs = Long.MAX_VALUE;
+    private long lastFailureMs;
+
+    public Committer(
+            Log log, WorkerSettings settings, Scheduling scheduling, RandomGenerator random, WorkerListener listener) {
+        this.log = log;
+        this.settings = settings;
+        this.scheduling = scheduling;
+        this.random = random;
+        this.listener = listener;
+    }
+
+    /** Returns the current session if a claim may name it, or null. */
+    public @Nullable Session getReadySession() {
+        return session != null && session.isReady() ? session : null;
+    }
+
+    /** Enlists a task of the current session in the next transaction. */
+    public void enlist(Participant participant, long addedBytes) {
+        staged.add(participant);
+        stagedBytes += addedBytes;
+    }
+
+    /** Starts the next transaction without waiting for the commit interval. */
+    public void requestCommit() {
+        nextCommitMs = Long.MIN_VALUE;
+    }
+
+    /** Returns whether tasks must stop staging until the next transaction has started. */
+    public boolean isFull() {
+        return stagedBytes >= settings.writeBufferBytes();
+    }
+
+    /** Returns the start of the oldest commit attempt since the last success, or {@link Long#MAX_VALUE}. */
+    public long getStalledSinceMs() {
+        return stalledSinceMs;
+    }
+
+    /** Finishes or starts a transaction, or replaces the session. Returns whether tasks need another step. */
+    public boolean poll() {
+        if (session == null) {
+            if (scheduling.hasReached(nextSessionMs)) {
+                session = new Session(RandomIds.createId(random), log, scheduling);
+            }
+            return false;
+        }
+        boolean hasFinished = !session.hasEnded() && finishTransaction(session);
+        String endReason = session.pollEndReason();
+        if (endReason != null) {
+            discardSession(session, endReason);
+            return true;
+        }
+        return startTransaction(session) || hasFinished;
+    }
+
+    private boolean finishTransaction(Session current) {
+        if (transaction == null || !transaction.isDone()) {
+            return false;
+        }
+        String failure = transaction.finish(listener, scheduling.getNowMs());
+        transaction = null;
+        if (failure == null) {
+            stalledSinceMs = Long.MAX_VALUE;
+        } else {
+            current.end("a transaction failed: " + failure);
+        }
+        return true;
+    }
+
+    private boolean startTransaction(Session current) {
+        if (transaction != null) {
+            return false;
+        }
+        long nowMs = scheduling.getNowMs();
+        if (staged.isEmpty()) {
+            // A failed attempt can have committed, which leaves nothing to retry.
+            if (nowMs - lastFailureMs > settings.progressTimeoutMs() / 2) {
+                stalledSinceMs = Long.MAX_VALUE;
+            }
+            return false;
+        }
+        if (!isFull() && !scheduling.hasReached(nextCommitMs)) {
+            return false;
+        }
+        transaction = Transaction.start(staged, current.getWriter(), scheduling);
+        staged.clear();
+        stagedBytes = 0;
+        nextCommitMs = nowMs + settings.commitIntervalMs();
+        if (transaction != null) {
+            stalledSinceMs = Math.min(stalledSinceMs, nowMs);
+        }
+        return true;
+    }
+
+    private void discardSession(Session ended, String reason) {
+        LOGGER.warn("Session {} ended; its tasks are verified again: {}", ended.getId(), reason);
+        listener.onSessionEnd(ended.getId(), reason);
+        session = null;
+        transaction = null;
+        staged.clear();
+        stagedBytes = 0;
+        lastFailureMs = scheduling.getNowMs();
+        nextSessionMs = lastFailureMs + sessionBackoff.recordFailure(lastFailureMs);
+    }
+
+    @Override
+    public void close() {
+        if (session != null) {
+            session.end("the worker stopped");
+        }
+    }
+}

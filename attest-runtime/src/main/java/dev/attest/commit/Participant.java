@@ -1,0 +1,23 @@
+package dev.attest.commit;
+
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A running task, as the {@link Committer} sees it. */
+public interface Participant {
+    /** A task's share of one transaction. {@code parts} are the changelog records of {@code record}. */
+    record Share(
+            List<ProducerRecord<byte[], byte[]>> outputs,
+            CommitRecord record,
+            List<ProducerRecord<byte[], byte[]>> parts) {}
+
+    /** Takes what the task has staged, or returns null if it has nothing that may be committed. */
+    @Nullable
+    Share seal();
+
+    /** Receives the record of the last share, after Kafka has confirmed the transaction. */
+    void onCommitted(CommittedRecord record);
+}

@@ -1,0 +1,57 @@
+package dev.attest.commit;
+
+import dev.attest.log.Log;
+import dev.attest.log.TransactionWriter;
+import dev.attest.runtime.Scheduling;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transactional ID, initialised once. Any transaction error ends the session for good: it never aborts and
+ * continues, and never guesses an outcome.
+ */
+public final class Session {
+    private final UUID id;
+    private final CompletableFuture<TransactionWriter> writer;
+    private @Nullable String endReason;
+
+    Session(UUID id, Log log, Scheduling scheduling) {
+        this.id = id;
+        writer = scheduling.watch(log.openWriter(id));
+    }
+
+    public UUID getId() {
+        return id;
+    }
+
+    /** Returns whether a claim may name the session: initialised, so that a fence is final, and not ended. */
+    public boolean isReady() {
+        return !hasEnded() && writer.isDone() && !writer.isCompletedExceptionally();
+    }
+
+    public boolean hasEnded() {
+        return endReason != null;
+    }
+
+    /** Ends the session. Its last transaction can still commit until it is fenced. */
+    public void end(String reason) {
+        if (endReason == null) {
+            endReason = reason;
+            var unused = writer.thenAccept(TransactionWriter::close);
+        }
+    }
+
+    /** Returns why the session has ended or failed to start, or null. */
+    @Nullable
+    String pollEndReason() {
+        if (writer.isCompletedExceptionally()) {
+            end("initialisation failed: " + Scheduling.describeFailure(writer));
+        }
+        return endReason;
+    }
+
+    TransactionWriter getWriter() {
+        return writer.join();
+    }
+}

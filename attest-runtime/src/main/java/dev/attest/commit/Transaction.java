@@ -1,0 +1,72 @@
+package dev.attest.commit;
+
+import dev.attest.log.TransactionWriter;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import dev.attest.task.WorkerListener;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction in flight. Its records become {@link CommittedRecord}s only after Kafka has confirmed it. */
+final class Transaction {
+    private record Member(Participant participant, CommitRecord record, int firstPartIndex) {}
+
+    private final List<Member> members;
+    private final CompletableFuture<long[]> result;
+    private final int outputCount;
+    private final long startMs;
+
+    private Transaction(List<Member> members, CompletableFuture<long[]> result, int outputCount, long startMs) {
+        this.members = members;
+        this.result = result;
+        this.outputCount = outputCount;
+        this.startMs = startMs;
+    }
+
+    /** Seals {@code participants} and starts their commit. Returns null if none of them has a share. */
+    static @Nullable Transaction start(
+            Collection<Participant> participants, TransactionWriter writer, Scheduling scheduling) {
+        List<Member> members = new ArrayList<>();
+        List<ProducerRecord<byte[], byte[]>> outputs = new ArrayList<>();
+        List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
+        for (Participant participant : participants) {
+            Participant.Share share = participant.seal();
+            if (share != null) {
+                members.add(new Member(participant, share.record(), parts.size()));
+                outputs.addAll(share.outputs());
+                parts.addAll(share.parts());
+            }
+        }
+        return members.isEmpty()
+                ? null
+                : new Transaction(
+                        members,
+                        scheduling.watch(writer.commit(outputs, parts)),
+                        outputs.size(),
+                        scheduling.getNowMs());
+    }
+
+    boolean isDone() {
+        return result.isDone();
+    }
+
+    /** Hands each member its record and returns null, or returns the failure, whose outcome is unknown. */
+    @Nullable
+    String finish(WorkerListener listener, long nowMs) {
+        String failure = Scheduling.describeFailure(result);
+        if (failure == null) {
+            long[] offsets = result.join();
+            for (Member member : members) {
+                member.participant()
+                        .onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()]));
+            }
+            listener.onCommit(nowMs - startMs, members.size(), outputCount);
+        }
+        return failure;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.attest.control;
+
+import dev.attest.control.ControlRecord.Beacon;
+import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlRecord.Halt;
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.log.Cursor;
+import dev.attest.store.StoreException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The live records of a prefix of the control topic. One thread applies records; any thread reads. */
+public final class ControlState implements ControlView {
+    private final Map<String, Logged<?>> recordsByKey = new HashMap<>();
+    private final SortedMap<String, String> errorsByKey = new TreeMap<>();
+    private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
+    private volatile List<Identity> identities = List.of();
+    private volatile @Nullable Logged<Beacon> beacon;
+    private volatile @Nullable String readError;
+    private volatile long position;
+
+    /** Applies {@code batch}, then reports each partition that it changed. */
+    public void apply(Cursor.Batch batch, IntConsumer onTaskChanged) {
+        SortedSet<Integer> changedPartitions = new TreeSet<>();
+        for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
+            String key = new String(record.key(), StandardCharsets.UTF_8);
+            Logged<?> added = decodeRecord(key, record);
+            Logged<?> removed = added == null ? recordsByKey.remove(key) : recordsByKey.put(key, added);
+            Logged<?> affected = added == null ? removed : added;
+            if (affected != null) {
+                replaceRecord(affected, added != null, changedPartitions);
+            }
+        }
+        readError = errorsByKey.isEmpty() ? null : errorsByKey.get(errorsByKey.firstKey());
+        position = batch.next().offset();
+        changedPartitions.forEach(onTaskChanged::accept);
+    }
+
+    private @Nullable Logged<?> decodeRecord(String key, ConsumerRecord<byte[], byte[]> record) {
+        errorsByKey.remove(key);
+        try {
+            return record.value() == null
+                    ? null
+                    : new Logged<>(ControlCodec.decodeValue(record.value()), record.offset());
+        } catch (StoreException e) {
+            errorsByKey.put(
+                    key, "cannot read offset " + record.offset() + " of " + record.topic() + ": " + e.getMessage());
+            return null;
+        }
+    }
+
+    private void replaceRecord(Logged<?> logged, boolean isLive, Set<Integer> changedPartitions) {
+        ControlRecord record = logged.value();
+        if (record instanceof Claim claim) {
+            TaskControl task = getTask(claim.partition());
+            // A claim that the log holds twice keeps its first offset, so that no later claim overlooks it.
+            List<Logged<Claim>> claims = new ArrayList<>(task.claims());
+            if (!isLive) {
+                claims.removeIf(other -> other.value().nonce().equals(claim.nonce()));
+            } else if (claims.stream().noneMatch(other -> other.value().nonce().equals(claim.nonce()))) {
+                claims.add(new Logged<>(claim, logged.offset()));
+            }
+            tasks.put(claim.partition(), new TaskControl(task.placement(), List.copyOf(claims), task.halt()));
+            changedPartitions.add(claim.partition());
+        } else if (record instanceof Placement placement) {
+            TaskControl task = getTask(placement.partition());
+            tasks.put(
+                    placement.partition(),
+                    new TaskControl(
+                            isLive ? new Logged<>(placement, logged.offset()) : null, task.claims(), task.halt()));
+            changedPartitions.add(placement.partition());
+        } else if (record instanceof Halt halt) {
+            TaskControl task = getTask(halt.partition());
+            tasks.put(halt.partition(), new TaskControl(task.placement(), task.claims(), isLive ? halt : null));
+            changedPartitions.add(halt.partition());
+        } else if (record instanceof Beacon value) {
+            beacon = isLive ? new Logged<>(value, logged.offset()) : null;
+        } else if (record instanceof Identity identity) {
+            identities = Stream.concat(
+                            identities.stream().filter(other -> !other.equals(identity)),
+                            isLive ? Stream.of(identity) : Stream.empty())
+                    .toList();
+        }
+    }
+
+    /** Returns why a live record could not be read, or null. Such a record can be a claim. */
+    public @Nullable String getReadError() {
+        return readError;
+    }
+
+    /** Returns the partitions that have had a record, in ascending order. */
+    public SortedSet<Integer> listPartitions() {
+        return new TreeSet<>(tasks.keySet());
+    }
+
+    @Override
+    public long getPosition() {
+        return position;
+    }
+
+    @Override
+    public TaskControl getTask(int partition) {
+        return tasks.getOrDefault(partition, TaskControl.EMPTY);
+    }
+
+    @Override
+    public @Nullable Logged<Beacon> getBeacon() {
+        return beacon;
+    }
+
+    @Override
+    public List<Identity> getIdentities() {
+        return identities;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.attest.control;
+
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.PinnedTopic;
+import dev.attest.log.LogDescription;
+import dev.attest.log.Topics;
+import dev.attest.store.StoreDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Compares identity records with the log and with an application. */
+public final class Identities {
+    private Identities() {}
+
+    /** Returns the identity of the described topics. The heartbeat topic holds nothing that lasts and is left out. */
+    public static Identity createIdentity(Topics topics, LogDescription description, List<StoreDefinition> stores) {
+        SortedMap<String, PinnedTopic> pinnedTopics = new TreeMap<>();
+        description
+                .topics()
+                .forEach((name, topic) ->
+                        pinnedTopics.put(name, new PinnedTopic(topic.id(), topic.getPartitionCount())));
+        pinnedTopics.remove(topics.getHeartbeat().topic());
+        SortedMap<String, StoreDefinition.Kind> kinds = new TreeMap<>();
+        stores.forEach(store -> kinds.put(store.name(), store.kind()));
+        return new Identity(description.clusterId(), pinnedTopics, kinds);
+    }
+
+    /** Returns how the log differs from {@code pinned} in the topics that both name, or null. */
+    public static @Nullable String findLogChange(Identity pinned, Identity actual) {
+        if (!pinned.clusterId().equals(actual.clusterId())) {
+            return "the cluster ID is " + actual.clusterId() + ", but the identity record pins " + pinned.clusterId();
+        }
+        for (Map.Entry<String, PinnedTopic> entry : actual.topics().entrySet()) {
+            PinnedTopic topic = entry.getValue();
+            PinnedTopic expected = pinned.topics().getOrDefault(entry.getKey(), topic);
+            if (!expected.id().equals(topic.id())) {
+                return "topic " + entry.getKey() + " was recreated: its ID is " + topic.id()
+                        + ", but the identity record pins " + expected.id();
+            }
+            if (expected.partitionCount() != topic.partitionCount()) {
+                return "topic " + entry.getKey() + " has " + topic.partitionCount()
+                        + " partitions, but the identity record pins " + expected.partitionCount();
+            }
+        }
+        return null;
+    }
+
+    /** Returns the topic or store of {@code pinned} that {@code actual} dropped or changed, or null. It may add some. */
+    public static @Nullable String findApplicationChange(Identity pinned, Identity actual) {
+        for (String topic : pinned.topics().keySet()) {
+            if (!actual.topics().containsKey(topic)) {
+                return "it has used topic " + topic + ", which this worker does not name";
+            }
+        }
+        for (Map.Entry<String, StoreDefinition.Kind> store : pinned.stores().entrySet()) {
+            StoreDefinition.Kind kind = actual.stores().get(store.getKey());
+            if (kind != store.getValue()) {
+                return "its state has the " + store.getValue() + " store '" + store.getKey() + "', which this worker "
+                        + (kind == null ? "does not define" : "defines as " + kind);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,183 @@
+package dev.attest.control;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.program.Program;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Scheduling;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks that the log is still the one that the identity records pin, with safe settings: at start, periodically, and
+ * when a task asks. While a check fails, no task runs. One thread calls {@link #poll}; the rest is thread-safe.
+ */
+public final class LogMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogMonitor.class);
+    private static final long RECHECK_INTERVAL_MS = 1_000;
+
+    private final Log log;
+    private final Program program;
+    private final ControlReader control;
+    private final Scheduling scheduling;
+    private final long intervalMs;
+    private final IdentityRegistration registration;
+    private final AtomicLong requestedTicket = new AtomicLong(1);
+    private volatile long checkedTicket;
+    private volatile @Nullable LogDescription description;
+    private volatile @Nullable String fault;
+    private volatile boolean isStarted;
+    private @Nullable Request<LogDescription> topicsRequest;
+    private @Nullable Request<List<String>> settingsRequest;
+    private @Nullable Identity actual;
+    private @Nullable String settingsFault;
+    private @Nullable String topicsFault;
+    private List<Identity> comparedIdentities = List.of();
+    private long startedTicket;
+    private long lastCheckMs;
+
+    public LogMonitor(Log log, Program program, ControlReader control, Scheduling scheduling, long intervalMs) {
+        this.log = log;
+        this.program = program;
+        this.control = control;
+        this.scheduling = scheduling;
+        this.intervalMs = intervalMs;
+        registration = new IdentityRegistration(log, program.getTopics(), control, scheduling);
+        lastCheckMs = scheduling.getNowMs();
+    }
+
+    /** Returns whether the first check has ended, with or without a fault, and the changelog is described. */
+    public boolean isStarted() {
+        return isStarted;
+    }
+
+    /** Returns why no task may run, or null. */
+    public @Nullable String getFault() {
+        String controlFault = control.getFault();
+        return controlFault != null ? controlFault : fault;
+    }
+
+    /** Returns the latest description that includes the changelog. Requires {@link #isStarted}. */
+    public LogDescription getDescription() {
+        return Objects.requireNonNull(description);
+    }
+
+    public LogDescription.Topic getChangelog() {
+        return Objects.requireNonNull(
+                getDescription().topics().get(program.getTopics().getChangelog()));
+    }
+
+    /** Asks for a new comparison of the topics, and returns a ticket for {@link #hasPassed}. */
+    public long requestCheck() {
+        long ticket = requestedTicket.incrementAndGet();
+        scheduling.wake();
+        return ticket;
+    }
+
+    /** Returns whether a comparison that began after {@code ticket} was issued has ended, and there is no fault. */
+    public boolean hasPassed(long ticket) {
+        return checkedTicket >= ticket && getFault() == null;
+    }
+
+    /**
+     * Advances the checks and returns whether a result changed.
+     *
+     * @throws ConfigurationException if the application has dropped a topic or a store
+     */
+    public boolean poll() {
+        startDueChecks();
+        if (settingsRequest != null && settingsRequest.poll()) {
+            List<String> findings = settingsRequest.getResult();
+            settingsFault = findings.isEmpty() ? null : String.join("; ", findings);
+            settingsRequest = null;
+        }
+        boolean isDescribed = topicsRequest != null && topicsRequest.poll();
+        if (topicsRequest != null && isDescribed) {
+            acceptDescription(topicsRequest.getResult());
+            topicsRequest = null;
+        }
+        if (isDescribed || !comparedIdentities.equals(control.getIdentities())) {
+            compareIdentities();
+        }
+        String newFault = topicsFault != null ? topicsFault : settingsFault;
+        boolean isRegistered = false;
+        if (newFault == null && actual != null && control.getFault() == null) {
+            isRegistered = registration.poll(actual);
+            newFault = registration.getFault();
+        }
+        boolean hasChanged = publishFault(newFault);
+        if (isRegistered && topicsRequest == null && checkedTicket < startedTicket) {
+            checkedTicket = startedTicket;
+            hasChanged = true;
+        }
+        isStarted |= description != null && (isRegistered || getFault() != null);
+        startRequestedCheck();
+        return hasChanged;
+    }
+
+    private void startDueChecks() {
+        if (scheduling.hasReached(lastCheckMs + (fault == null ? intervalMs : RECHECK_INTERVAL_MS))) {
+            lastCheckMs = scheduling.getNowMs();
+            requestedTicket.incrementAndGet();
+            if (settingsRequest == null) {
+                settingsRequest = new Request<>("check the Kafka settings", scheduling, log::findUnsafeSettings);
+            }
+        }
+    }
+
+    private void startRequestedCheck() {
+        if (topicsRequest == null && startedTicket < requestedTicket.get()) {
+            startedTicket = requestedTicket.get();
+            topicsRequest = new Request<>(
+                    "describe the topics",
+                    scheduling,
+                    () -> log.describeTopics(program.getTopics().listAll()));
+        }
+    }
+
+    private void acceptDescription(LogDescription latest) {
+        List<String> missing = program.getTopics().listAll().stream()
+                .filter(topic -> !latest.topics().containsKey(topic))
+                .toList();
+        if (missing.isEmpty()) {
+            description = latest;
+            actual = Identities.createIdentity(program.getTopics(), latest, program.getStores());
+        } else {
+            actual = null;
+            topicsFault = "topic " + String.join(", ", missing) + " does not exist";
+        }
+    }
+
+    private void compareIdentities() {
+        comparedIdentities = control.getIdentities();
+        Identity current = actual;
+        if (current != null) {
+            topicsFault = Stream.concat(comparedIdentities.stream(), Stream.ofNullable(registration.getRegistered()))
+                    .map(pinned -> Identities.findLogChange(pinned, current))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .map(change -> change + ". Run 'attest recover' for the options")
+                    .orElse(null);
+        }
+    }
+
+    private boolean publishFault(@Nullable String newFault) {
+        if (Objects.equals(newFault, fault)) {
+            return false;
+        }
+        if (newFault == null) {
+            LOGGER.info("The checks on Kafka pass again");
+        } else {
+            LOGGER.error("Processing stops until this is repaired: {}", newFault);
+        }
+        fault = newFault;
+        return true;
+    }
+}

@@ -1,0 +1,5 @@
+/** Claims and fencing: at most one session can commit for a task. */
+@NullMarked
+package dev.attest.ownership;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,66 @@
+package dev.attest.runtime;
+
+import java.util.concurrent.CompletableFuture;
+
+/** An actor that collects its deadlines during each step. */
+public abstract class Loop implements Actor, Scheduling {
+    private static final long MAX_DELAY_MS = 100;
+
+    private final Clock clock;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private volatile Runnable wakeup = () -> {};
+    private long nowMs;
+    private long nextStepMs;
+
+    protected Loop(Clock clock) {
+        this.clock = clock;
+        nowMs = clock.getMonotonicMs();
+    }
+
+    /** Sets the callback through which any thread tells the driver that a step is due. */
+    public final void setWakeup(Runnable wakeup) {
+        this.wakeup = wakeup;
+    }
+
+    /** Completes when the loop needs no further step; exceptionally if a step threw, which {@link #step} rethrows. */
+    public final CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    @Override
+    public final long step() {
+        nextStepMs = updateTime() + MAX_DELAY_MS;
+        try {
+            if (!termination.isDone()) {
+                runStep();
+            }
+        } catch (RuntimeException | Error e) {
+            termination.completeExceptionally(e);
+            throw e;
+        }
+        return Math.max(0, nextStepMs - updateTime());
+    }
+
+    protected abstract void runStep();
+
+    /** Reads the clock. {@link #getNowMs} returns this value until the next call. */
+    protected final long updateTime() {
+        nowMs = clock.getMonotonicMs();
+        return nowMs;
+    }
+
+    @Override
+    public final long getNowMs() {
+        return nowMs;
+    }
+
+    @Override
+    public final void scheduleStep(long delayMs) {
+        nextStepMs = Math.min(nextStepMs, nowMs + Math.min(delayMs, MAX_DELAY_MS));
+    }
+
+    @Override
+    public final void wake() {
+        wakeup.run();
+    }
+}
