@@ -1,0 +1,178 @@
+package dev.attest.task;
+
+import dev.attest.commit.Participant;
+import dev.attest.ownership.Lease;
+import dev.attest.program.Execution;
+import dev.attest.program.ExecutionContext;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StoreException;
+import dev.attest.store.TaskStore;
+import dev.attest.store.WriteBuffer;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** A task that runs on verified state: processes input into the write buffer and hands it to the committer. */
+final class ActiveTask implements Participant {
+    private final Lease lease;
+    private final TaskStore store;
+    private final WriteBuffer buffer;
+    private final Execution execution;
+    private final TopicPartition changelog;
+    private final int maxPartBytes;
+    private final TaskHost host;
+    private @Nullable StoreException storeFailure;
+    private boolean isAbandoned;
+    private boolean isStoreUsable = true;
+    private boolean isEnlisted;
+    private boolean isInFlight;
+    private boolean hasSealed;
+    private long enlistedBytes;
+
+    ActiveTask(VerifiedState state, TopicPartition changelog, TaskContext context, TaskHost host) {
+        this.changelog = changelog;
+        this.host = host;
+        lease = state.getLease();
+        store = state.takeStore();
+        buffer = store.openWriteBuffer(context.program().getStores());
+        context.listener().onVerified(changelog.partition(), store);
+        maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
+        CommitPoint last = store.getLastCommit();
+        InputProgress progress =
+                last == null ? InputProgress.INITIAL : last.header().progress();
+        execution = context.program()
+                .startExecution(new ExecutionContext(
+                        changelog.partition(),
+                        buffer,
+                        progress,
+                        host.getInputReader(),
+                        context.monitor().getDescription(),
+                        context.clock(),
+                        host::wake));
+    }
+
+    Lease getLease() {
+        return lease;
+    }
+
+    Execution getExecution() {
+        return execution;
+    }
+
+    /** Processes one slice of input, unless memory is short. Returns false if the store held it back. */
+    boolean processInput() {
+        checkStore();
+        if (!Backpressure.admitWrite(store, host)) {
+            return false;
+        }
+        if (!host.getCommitter().isFull() && execution.processInput()) {
+            host.scheduleStep(0);
+        }
+        enlistStagedWork();
+        return true;
+    }
+
+    private void enlistStagedWork() {
+        if (!isAbandoned && execution.hasStagedProgress()) {
+            long stagedBytes = buffer.getOpenBytes() + execution.getStagedOutputBytes();
+            host.getCommitter().enlist(this, stagedBytes - enlistedBytes);
+            enlistedBytes = stagedBytes;
+            isEnlisted = true;
+            if (!hasSealed) {
+                // The input that waited through the failover sets the stall.
+                host.getCommitter().requestCommit();
+            }
+        }
+    }
+
+    /** Commits what is staged, and returns whether this task has no undecided transaction in a live session. */
+    boolean pollLastCommit() {
+        checkStore();
+        if (lease.poll() == Lease.Status.FAILED) {
+            return true;
+        }
+        enlistStagedWork();
+        if (isEnlisted && !isAbandoned) {
+            host.getCommitter().requestCommit();
+            return false;
+        }
+        return !isInFlight;
+    }
+
+    /** Drops what is staged. A transaction in flight can still commit. */
+    void abandonStagedWork() {
+        isAbandoned = true;
+    }
+
+    /** Stops all use of the store, which has failed. */
+    void abandonStore() {
+        isAbandoned = true;
+        isStoreUsable = false;
+    }
+
+    private void checkStore() {
+        StoreException failure = storeFailure;
+        storeFailure = null;
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    @Override
+    public @Nullable Share seal() {
+        isEnlisted = false;
+        enlistedBytes = 0;
+        if (isAbandoned || lease.getSession().hasEnded() || !execution.hasStagedProgress()) {
+            return null;
+        }
+        try {
+            Execution.Staged staged = execution.drain();
+            CommitRecord record = buffer.seal(lease.getSession().getId(), lease.getClaimOffset(), staged.progress());
+            List<ProducerRecord<byte[], byte[]>> parts = record.encodeParts(maxPartBytes).stream()
+                    .map(part ->
+                            new ProducerRecord<byte[], byte[]>(changelog.topic(), changelog.partition(), null, part))
+                    .toList();
+            isInFlight = true;
+            hasSealed = true;
+            return new Share(staged.outputs(), record, parts);
+        } catch (StoreException e) {
+            failStore(e);
+            return null;
+        }
+    }
+
+    @Override
+    public void onCommitted(CommittedRecord record) {
+        isInFlight = false;
+        try {
+            if (isStoreUsable) {
+                store.apply(record);
+                if (record.record().getHeader().sequence() == 1) {
+                    store.requestCheckpoint();
+                }
+                store.runMaintenance(host.getNowMs());
+            }
+        } catch (StoreException e) {
+            failStore(e);
+        }
+    }
+
+    /** The committer serves other tasks too, so the failure surfaces in this task's next step. */
+    private void failStore(StoreException failure) {
+        abandonStore();
+        storeFailure = failure;
+    }
+
+    /** Ends the permission to run. */
+    void close() {
+        isAbandoned = true;
+        execution.close();
+        if (isStoreUsable) {
+            buffer.discardOpenLayer();
+        }
+    }
+}

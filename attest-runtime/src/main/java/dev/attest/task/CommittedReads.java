@@ -1,0 +1,57 @@
+package dev.attest.task;
+
+import dev.attest.store.CommitPoint;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreException;
+import dev.attest.store.TaskStore;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Queues reads of committed state for the thread that owns the store. */
+public final class CommittedReads {
+    private record Read<T>(BiFunction<StateReader, @Nullable CommitPoint, T> function, CompletableFuture<T> result) {
+        void run(TaskStore store) {
+            try {
+                result.complete(function.apply(store.readCommitted(), store.getLastCommit()));
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+                if (e instanceof StoreException) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private final Queue<Read<?>> queue = new ConcurrentLinkedQueue<>();
+
+    /** Thread-safe. */
+    <T> CompletableFuture<T> add(BiFunction<StateReader, @Nullable CommitPoint, T> function) {
+        Read<T> read = new Read<>(function, new CompletableFuture<>());
+        queue.add(read);
+        return read.result();
+    }
+
+    void answerAll(TaskStore store) {
+        for (int count = queue.size(); count > 0; count--) {
+            Read<?> read = queue.poll();
+            if (read != null) {
+                read.run(store);
+            }
+        }
+    }
+
+    void refuseAll(int partition, PhaseName phase) {
+        for (Read<?> read = queue.poll(); read != null; read = queue.poll()) {
+            read.result().completeExceptionally(createRefusal(partition, phase));
+        }
+    }
+
+    /** Returns the failure of a read on a copy that is not verified. */
+    public static IllegalStateException createRefusal(int partition, PhaseName phase) {
+        return new IllegalStateException(
+                "task " + partition + " is " + phase + " on this worker; only a RUNNING task answers reads");
+    }
+}

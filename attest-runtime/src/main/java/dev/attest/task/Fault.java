@@ -1,0 +1,15 @@
+package dev.attest.task;
+
+/** Why a copy halts, and what ends the halt. */
+record Fault(Kind kind, String reason) {
+    enum Kind {
+        /** This copy found damage in the log. It publishes the finding, which then counts as {@link #PUBLISHED}. */
+        LOG_DAMAGE,
+        /** A published halt, or a failed check on Kafka. It ends when its cause is gone. */
+        PUBLISHED,
+        /** User code failed. It ends when the task leaves this worker or the worker restarts. */
+        PROCESSOR,
+        /** This worker cannot use the copy. It tries again after a backoff, while another worker takes the task. */
+        COPY
+    }
+}

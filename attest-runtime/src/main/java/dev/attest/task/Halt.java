@@ -1,0 +1,56 @@
+package dev.attest.task;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.control.TaskControl;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Scheduling;
+import org.jspecify.annotations.Nullable;
+
+/** A halted copy: saves what it holds, since that can be the last copy, publishes its finding and waits. */
+final class Halt {
+    private final int partition;
+    private final Fault fault;
+    private final long retryAtMs;
+    private final TaskContext context;
+    private final @Nullable Request<Long> publication;
+
+    Halt(int partition, Fault fault, long retryAtMs, TaskContext context, Scheduling scheduling) {
+        this.partition = partition;
+        this.fault = fault;
+        this.retryAtMs = retryAtMs;
+        this.context = context;
+        ControlRecord record = new ControlRecord.Halt(partition, fault.reason());
+        publication = fault.kind() != Fault.Kind.LOG_DAMAGE
+                ? null
+                : new Request<>(
+                        "publish the halt of task " + partition,
+                        scheduling,
+                        () -> context.ownership().writer().append(record));
+    }
+
+    Fault getFault() {
+        return fault;
+    }
+
+    /** Returns the published halt or the failed check on Kafka that stops every copy of the task, or null. */
+    static @Nullable String findSharedCause(TaskControl control, TaskContext context) {
+        return control.halt() != null
+                ? control.halt().reason()
+                : context.monitor().getFault();
+    }
+
+    /** Returns whether the copy may be verified again. */
+    boolean pollEnd(Scheduling scheduling) {
+        ControlView view = context.ownership().control();
+        if (publication != null && !(publication.poll() && view.getPosition() > publication.getResult())) {
+            return false;
+        }
+        TaskControl control = view.getTask(partition);
+        return switch (fault.kind()) {
+            case LOG_DAMAGE, PUBLISHED -> findSharedCause(control, context) == null;
+            case PROCESSOR -> !control.isOwner(context.ownership().worker());
+            case COPY -> scheduling.hasReached(retryAtMs);
+        };
+    }
+}

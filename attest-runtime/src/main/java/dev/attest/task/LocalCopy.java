@@ -1,0 +1,183 @@
+package dev.attest.task;
+
+import dev.attest.changelog.Truncator;
+import dev.attest.control.LogMonitor;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.Evidence;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
+import dev.attest.store.UnsupportedFormatException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One task's files on this worker: opens, checkpoints, wipes and closes them, and remembers why a rebuild began. */
+final class LocalCopy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalCopy.class);
+    private static final long MAINTENANCE_INTERVAL_MS = 100;
+
+    private final int partition;
+    private final TaskContext context;
+    private final Truncator truncator;
+    private @Nullable TaskStore store;
+    private @Nullable String damage;
+    private @Nullable String rebuildReason;
+    private boolean isForeign;
+    private long closedOffset;
+    private long diskBytes;
+    private long nextMaintenanceMs = Long.MIN_VALUE;
+
+    LocalCopy(int partition, TaskContext context) {
+        this.partition = partition;
+        this.context = context;
+        truncator = new Truncator(context.settings().truncationDelayMs());
+    }
+
+    /**
+     * Returns the store, opening it if necessary.
+     *
+     * @throws UnsupportedFormatException if the files are foreign; they are kept
+     */
+    TaskStore open() {
+        if (store != null) {
+            return store;
+        }
+        LogMonitor monitor = context.monitor();
+        TaskStore opened = context.directory()
+                .openTask(new TaskIdentity(
+                        monitor.getDescription().clusterId(),
+                        monitor.getChangelog().id(),
+                        partition));
+        Evidence evidence = opened.getEvidence();
+        isForeign = evidence.kind() == Evidence.Kind.FOREIGN;
+        if (isForeign) {
+            opened.close();
+            closedOffset = -1;
+            throw new UnsupportedFormatException(
+                    evidence.detail() + ". The files are kept; move them away to let this worker rebuild the task");
+        }
+        store = opened;
+        if (evidence.kind() == Evidence.Kind.DAMAGED) {
+            markDamaged(evidence.detail());
+        } else if (rebuildReason == null && evidence.kind() == Evidence.Kind.ABSENT) {
+            rebuildReason = evidence.detail();
+        } else if (rebuildReason == null && !opened.isComplete()) {
+            rebuildReason = "an interrupted rebuild resumed";
+        }
+        return opened;
+    }
+
+    boolean isOpen() {
+        return store != null;
+    }
+
+    boolean isForeign() {
+        return isForeign;
+    }
+
+    /** Returns whether the files must be wiped before the store is used. */
+    boolean isDamaged() {
+        return damage != null;
+    }
+
+    void markDamaged(String reason) {
+        damage = reason;
+        rebuildReason = reason;
+    }
+
+    /** Returns the last commit of an open, undamaged store, or null. */
+    @Nullable
+    CommitPoint getLastCommit() {
+        return store == null || damage != null ? null : store.getLastCommit();
+    }
+
+    /** Returns why the copy is being built from nothing, or null. */
+    @Nullable
+    String getRebuildReason() {
+        return rebuildReason;
+    }
+
+    /** Notes that the copy has caught up, and saves what a rebuild has read. */
+    void finishRebuild() {
+        if (rebuildReason != null && getLastCommit() != null) {
+            open().requestCheckpoint();
+        }
+        rebuildReason = null;
+    }
+
+    /** Deletes the files. The caller has found that the log can rebuild them. */
+    void wipe(String reason) {
+        LOGGER.warn("Task {}: deleting the local state: {}", partition, reason);
+        context.listener().onWipe(partition, reason);
+        open().wipe();
+        damage = null;
+        rebuildReason = reason;
+    }
+
+    void wipeIfDamaged() {
+        if (damage != null) {
+            wipe(damage);
+        }
+    }
+
+    Truncator getTruncator() {
+        return truncator;
+    }
+
+    /** Runs the store's maintenance when it is due, and at once while memory waits for it. */
+    void runMaintenance(Scheduling scheduling) {
+        long nowMs = scheduling.getNowMs();
+        if (store != null && damage == null && (nowMs >= nextMaintenanceMs || store.isBackpressured())) {
+            nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
+            store.runMaintenance(nowMs);
+            truncator.observeCheckpoint(store.getDurableCommit(), nowMs);
+            diskBytes = store.getDiskBytes();
+        }
+    }
+
+    /** Returns whether every applied commit is durable, and asks for a checkpoint if not. */
+    boolean pollCheckpoint(Scheduling scheduling) {
+        CommitPoint last = getLastCommit();
+        if (store == null || last == null || last.equals(store.getDurableCommit())) {
+            return true;
+        }
+        store.requestCheckpoint();
+        store.runMaintenance(scheduling.getNowMs());
+        scheduling.scheduleStep(Backpressure.POLL_INTERVAL_MS);
+        return false;
+    }
+
+    /** Returns the offset of the last commit; 0 before the files were first read, and -1 without usable state. */
+    long getChangelogOffset() {
+        if (store == null) {
+            return closedOffset;
+        }
+        CommitPoint last = getLastCommit();
+        return last == null ? -1 : last.offset();
+    }
+
+    long getDiskBytes() {
+        return diskBytes;
+    }
+
+    /** Closes the store. Known damage is remembered. */
+    void close() {
+        closedOffset = getChangelogOffset();
+        closeAfterError();
+    }
+
+    /** Closes a store that may no longer be read. */
+    void closeAfterError() {
+        if (store != null) {
+            store.close();
+            store = null;
+        }
+    }
+
+    /** Lets the next {@link #open} judge the files anew, after an operator has repaired the log. */
+    void forgetDamage() {
+        damage = null;
+        rebuildReason = null;
+    }
+}

@@ -1,0 +1,82 @@
+package dev.attest.task;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.changelog.RebuildStartSearch;
+import dev.attest.control.TaskControl;
+import dev.attest.log.LogException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a copy that is not placed here. They stay open briefly, in case the task returns, and are deleted much
+ * later, once another worker holds the task and the log can rebuild it.
+ */
+final class Retention implements AutoCloseable {
+    private static final long OPEN_MS = 5_000;
+    private static final long MIN_RETENTION_MS = 600_000;
+
+    private final LocalCopy copy;
+    private final TaskContext context;
+    private final long retentionMs;
+    private boolean isExamined;
+    private long sinceMs;
+    private @Nullable RebuildStartSearch search;
+    private boolean isDeleted;
+
+    /** Unless {@code isExamined}, reads the evidence once, for the worker's report. */
+    Retention(LocalCopy copy, boolean isExamined, TaskContext context) {
+        this.copy = copy;
+        this.isExamined = isExamined;
+        this.context = context;
+        retentionMs = Math.max(MIN_RETENTION_MS, context.settings().truncationDelayMs());
+        sinceMs = context.clock().getMonotonicMs();
+    }
+
+    boolean isDeleted() {
+        return isDeleted;
+    }
+
+    void advance(TaskControl control, Supplier<Changelog> changelog, TaskHost host) {
+        long ageMs = host.getNowMs() - sinceMs;
+        if (!isExamined && !host.isClosing()) {
+            isExamined = true;
+            copy.open();
+        }
+        if ((host.isClosing() || ageMs >= OPEN_MS) && copy.pollCheckpoint(host)) {
+            copy.close();
+        }
+        boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
+        if (ageMs >= retentionMs && isHeldElsewhere && !isDeleted && !copy.isForeign()) {
+            deleteIfRebuildable(changelog, host);
+        } else {
+            close();
+        }
+    }
+
+    private void deleteIfRebuildable(Supplier<Changelog> changelog, TaskHost host) {
+        if (search == null) {
+            search = new RebuildStartSearch(changelog.get(), 0);
+        }
+        try {
+            if (search.poll() < 0) {
+                return;
+            }
+            sinceMs = host.getNowMs();
+            copy.wipe("the task has not been placed on this worker for " + retentionMs / 60_000 + " minutes");
+            copy.close();
+            isDeleted = true;
+        } catch (LogDamageException | LogException e) {
+            sinceMs = host.getNowMs();
+        }
+        close();
+    }
+
+    @Override
+    public void close() {
+        if (search != null) {
+            search.close();
+            search = null;
+        }
+    }
+}

@@ -1,0 +1,317 @@
+package dev.attest.task;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.commit.Session;
+import dev.attest.control.TaskControl;
+import dev.attest.control.WorkerId;
+import dev.attest.log.LogException;
+import dev.attest.log.PositionLostException;
+import dev.attest.ownership.Lease;
+import dev.attest.program.ProcessingException;
+import dev.attest.runtime.Backoff;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.InputPosition;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreException;
+import dev.attest.store.UnsupportedFormatException;
+import dev.attest.task.Phase.Acquiring;
+import dev.attest.task.Phase.Closed;
+import dev.attest.task.Phase.Following;
+import dev.attest.task.Phase.Halted;
+import dev.attest.task.Phase.Restoring;
+import dev.attest.task.Phase.Running;
+import dev.attest.task.Phase.Standby;
+import dev.attest.task.Phase.Suspended;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's copy of one task, and the only owner of its transitions ({@link Phase#permitsTransition}). It moves
+ * towards what the placement says. Every way out of a claim leads through {@link Suspended}, and every way into
+ * {@link Running} through {@link Acquiring}. One thread at a time steps it.
+ */
+public final class Task {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Task.class);
+
+    private final int partition;
+    private final TopicPartition changelogPartition;
+    private final TaskContext context;
+    private final LocalCopy copy;
+    private final TaskReporter reporter;
+    private final CommittedReads reads = new CommittedReads();
+    private final Backoff claimBackoff = new Backoff(20, 1_000);
+    private final Backoff failureBackoff = new Backoff(1_000, 60_000);
+    private final Backoff copyBackoff = new Backoff(1_000, 60_000);
+    private Phase phase;
+    private long nextClaimMs = Long.MIN_VALUE;
+
+    /** {@code onTransition} is called after the report shows a new phase. */
+    public Task(int partition, TaskContext context, Runnable onTransition) {
+        this.partition = partition;
+        this.context = context;
+        changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);
+        copy = new LocalCopy(partition, context);
+        reporter = new TaskReporter(partition, copy, context.listener(), onTransition);
+        phase = new Closed(new Retention(copy, false, context));
+    }
+
+    public int getPartition() {
+        return partition;
+    }
+
+    public TaskReporter getReporter() {
+        return reporter;
+    }
+
+    /** Queues a read of committed state. Thread-safe; the caller wakes the host. */
+    public <T> CompletableFuture<T> readCommitted(BiFunction<StateReader, @Nullable CommitPoint, T> function) {
+        return reads.add(function);
+    }
+
+    /** Returns the committed input positions of a running task, or none. */
+    public Map<String, InputPosition> getCommittedPositions() {
+        CommitPoint last = phase instanceof Running ? copy.getLastCommit() : null;
+        return last == null ? Map.of() : last.header().progress().positions();
+    }
+
+    /** Returns whether the task holds nothing of its host, and detaches it if so. */
+    public boolean detachFromHost() {
+        if (phase instanceof Closed closed) {
+            closed.retention().close();
+        }
+        return phase instanceof Closed;
+    }
+
+    /** Returns whether the task has released its claim and closed its files. */
+    public boolean isClosed() {
+        return phase instanceof Closed && !copy.isOpen();
+    }
+
+    /** Closes the files at once. No further step follows. */
+    public void close() {
+        copy.closeAfterError();
+        reads.refuseAll(partition, PhaseName.CLOSED);
+    }
+
+    /** Does a bounded amount of work. If {@code isLeavingHost}, the task goes to {@link Closed}. */
+    public void step(TaskHost host, boolean isLeavingHost) {
+        TaskControl control = context.ownership().control().getTask(partition);
+        Phase next;
+        try {
+            copy.runMaintenance(host);
+            next = advance(control, host, isLeavingHost || host.isClosing());
+        } catch (StoreException e) {
+            next = handleStoreFailure(e, host);
+        } catch (ProcessingException e) {
+            LOGGER.error("Task {}: the processor failed", partition, e);
+            next = leave(new Fault(Fault.Kind.PROCESSOR, String.valueOf(e.getMessage())), host);
+        } catch (LogDamageException | PositionLostException e) {
+            next = leave(
+                    new Fault(
+                            Fault.Kind.LOG_DAMAGE,
+                            e.getMessage() + ". The local files are kept; run 'attest recover' for the options"),
+                    host);
+        } catch (LogException e) {
+            next = leave(new Fault(Fault.Kind.COPY, String.valueOf(e.getMessage())), host);
+        }
+        if (next.getName() != phase.getName()) {
+            if (!phase.permitsTransition(next)) {
+                throw new IllegalStateException(
+                        "task " + partition + " cannot go from " + phase.getName() + " to " + next.getName());
+            }
+            host.scheduleStep(0);
+        }
+        phase = next;
+        if (!(phase instanceof Running)) {
+            reads.refuseAll(partition, phase.getName());
+        }
+        reporter.update(phase, host.getNowMs());
+    }
+
+    private Phase advance(TaskControl control, TaskHost host, boolean isLeaving) {
+        WorkerId worker = context.ownership().worker();
+        boolean isOwner = !isLeaving && control.isOwner(worker);
+        boolean isPlaced = isOwner || (!isLeaving && control.isStandby(worker));
+        String sharedCause = Halt.findSharedCause(control, context);
+        if (!isOwner) {
+            reporter.markProgress();
+        }
+        if (phase instanceof Halted halted) {
+            return advanceHalted(halted, host, isLeaving);
+        } else if (phase instanceof Suspended suspended) {
+            return advanceSuspended(suspended, host);
+        } else if (phase instanceof Closed closed && !isPlaced) {
+            closed.retention().advance(control, () -> createChangelog(host), host);
+            return phase;
+        } else if (sharedCause != null) {
+            if (phase instanceof Running running) {
+                running.task().abandonStagedWork();
+            }
+            return leave(new Fault(Fault.Kind.PUBLISHED, sharedCause), host);
+        } else if (phase instanceof Closed closed) {
+            closed.retention().close();
+            return new Restoring(new Follower(copy, createChangelog(host), host));
+        } else if (phase instanceof Following following) {
+            return isPlaced ? advanceFollowing(following, control, isOwner, host) : leave(null, host);
+        } else if (!isOwner) {
+            return leave(null, host);
+        } else if (phase instanceof Acquiring acquiring) {
+            return advanceAcquiring(acquiring.acquisition(), host);
+        }
+        return advanceRunning(((Running) phase).task(), host);
+    }
+
+    private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
+        Follower follower = following.follower();
+        long previousAppliedCount = follower.getAppliedCount();
+        follower.advance();
+        if (isOwner && context.ownership().mayFenceClaimsBefore(control, Long.MAX_VALUE)) {
+            reporter.markWaiting(host.getNowMs());
+            Session session = host.getCommitter().getReadySession();
+            if (session != null && host.hasReached(nextClaimMs)) {
+                Lease lease = new Lease(
+                        Objects.requireNonNull(control.placement()),
+                        session,
+                        host.createId(),
+                        context.ownership(),
+                        host);
+                return new Acquiring(new Acquisition(
+                        lease,
+                        follower,
+                        following instanceof Standby ? previousAppliedCount : 0,
+                        copy,
+                        createChangelog(host),
+                        context.monitor(),
+                        host));
+            }
+        }
+        if (following instanceof Standby) {
+            return follower.getPosition() < 0 ? new Restoring(follower) : phase;
+        }
+        if (isOwner || !follower.isCaughtUp()) {
+            return phase;
+        }
+        copy.finishRebuild();
+        return new Standby(follower);
+    }
+
+    private Phase advanceAcquiring(Acquisition acquisition, TaskHost host) {
+        VerifiedState state = acquisition.poll();
+        if (acquisition.hasAppendedBarrier()) {
+            reporter.markProgress();
+        }
+        if (acquisition.hasFailed()) {
+            nextClaimMs = host.getNowMs() + claimBackoff.recordFailure(host.getNowMs());
+            return leave(null, host);
+        }
+        if (state == null) {
+            return phase;
+        }
+        acquisition.getFollower().close();
+        copy.finishRebuild();
+        Running running = new Running(new ActiveTask(state, changelogPartition, context, host));
+        reporter.reportVerdict(state.getVerdict());
+        return running;
+    }
+
+    private Phase advanceRunning(ActiveTask task, TaskHost host) {
+        if (task.getLease().poll() == Lease.Status.FAILED) {
+            return leave(null, host);
+        }
+        if (task.processInput()) {
+            reporter.markProgress();
+        } else {
+            reporter.markWaiting(host.getNowMs());
+        }
+        reads.answerAll(copy.open());
+        copy.getTruncator().truncate(changelogPartition, context.log(), context.monitor());
+        return phase;
+    }
+
+    private Phase advanceSuspended(Suspended suspended, TaskHost host) {
+        return suspended.suspension().poll()
+                ? enterUnclaimed(suspended.suspension().getFault(), host)
+                : phase;
+    }
+
+    private Phase advanceHalted(Halted halted, TaskHost host, boolean isLeaving) {
+        boolean hasEnded = halted.halt().pollEnd(host);
+        if (!copy.pollCheckpoint(host)) {
+            return phase;
+        }
+        copy.close();
+        if (halted.halt().getFault().kind() != Fault.Kind.COPY) {
+            copy.forgetDamage();
+        }
+        reporter.markProgress();
+        return hasEnded || isLeaving ? enterUnclaimed(null, host) : phase;
+    }
+
+    /** Corruption leads to a rebuild, and any other error to a new verification; repeated ones to a backoff first. */
+    private Phase handleStoreFailure(StoreException failure, TaskHost host) {
+        LOGGER.warn("Task {}: the local store failed: {}", partition, failure.getMessage());
+        ActiveTask task = phase instanceof Running running
+                ? running.task()
+                : phase instanceof Suspended suspended ? suspended.suspension().getTask() : null;
+        if (task != null) {
+            task.abandonStore();
+        }
+        String reason = String.valueOf(failure.getMessage());
+        if (failure instanceof CorruptionException && copy.isOpen()) {
+            copy.markDamaged(reason);
+        } else {
+            copy.closeAfterError();
+        }
+        if (phase instanceof Closed) {
+            return phase;
+        }
+        boolean isIsolated =
+                !(failure instanceof UnsupportedFormatException) && failureBackoff.recordFailure(host.getNowMs()) == 0;
+        return leave(isIsolated ? null : new Fault(Fault.Kind.COPY, reason), host);
+    }
+
+    /** Leaves the current phase, towards {@link Halted} if there is a {@code fault} and else towards {@link Closed}. */
+    private Phase leave(@Nullable Fault fault, TaskHost host) {
+        Suspension suspension;
+        if (phase instanceof Running running) {
+            suspension = new Suspension(running.task().getLease(), running.task());
+        } else if (phase instanceof Acquiring acquiring) {
+            acquiring.acquisition().getFollower().close();
+            suspension = new Suspension(acquiring.acquisition().getLease(), null);
+        } else if (phase instanceof Suspended suspended) {
+            suspension = suspended.suspension();
+        } else {
+            if (phase instanceof Following following) {
+                following.follower().close();
+            }
+            detachFromHost();
+            return phase instanceof Halted ? phase : enterUnclaimed(fault, host);
+        }
+        if (fault != null) {
+            suspension.addFault(fault);
+        }
+        return new Suspended(suspension);
+    }
+
+    private Phase enterUnclaimed(@Nullable Fault fault, TaskHost host) {
+        if (fault == null) {
+            return new Closed(new Retention(copy, true, context));
+        }
+        reporter.reportVerdict(new Verdict(Verdict.Kind.HALT, fault.reason()));
+        long delayMs =
+                fault.kind() == Fault.Kind.COPY ? Math.max(1_000, copyBackoff.recordFailure(host.getNowMs())) : 0;
+        return new Halted(new Halt(partition, fault, host.getNowMs() + delayMs, context, host));
+    }
+
+    private Changelog createChangelog(TaskHost host) {
+        return new Changelog(changelogPartition, context.log(), host.getChangelogReader(), host);
+    }
+}

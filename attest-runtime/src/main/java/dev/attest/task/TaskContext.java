@@ -1,0 +1,20 @@
+package dev.attest.task;
+
+import dev.attest.control.LogMonitor;
+import dev.attest.log.Log;
+import dev.attest.ownership.OwnershipContext;
+import dev.attest.program.Program;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.StateDirectory;
+
+/** What all tasks of a worker share. Thread-safe. */
+public record TaskContext(
+        WorkerSettings settings,
+        Program program,
+        Log log,
+        StateDirectory directory,
+        OwnershipContext ownership,
+        LogMonitor monitor,
+        Clock clock,
+        WorkerListener listener) {}

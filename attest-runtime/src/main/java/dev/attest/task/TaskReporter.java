@@ -1,0 +1,120 @@
+package dev.attest.task;
+
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns a task's phase into reports and events. The task's thread writes; the getters are thread-safe. */
+public final class TaskReporter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TaskReporter.class);
+    private static final long REPORT_INTERVAL_MS = 50;
+
+    private final int partition;
+    private final LocalCopy copy;
+    private final WorkerListener listener;
+    private final Runnable onTransition;
+    private volatile CopyReport report;
+    private volatile long waitingSinceMs = Long.MAX_VALUE;
+    private volatile boolean isDeleted;
+    private @Nullable Verdict verdict;
+    private long nextReportMs = Long.MIN_VALUE;
+    private long processedCount;
+    private long processedBeforeRun;
+
+    TaskReporter(int partition, LocalCopy copy, WorkerListener listener, Runnable onTransition) {
+        this.partition = partition;
+        this.copy = copy;
+        this.listener = listener;
+        this.onTransition = onTransition;
+        report = new CopyReport(partition, PhaseName.CLOSED, 0, -1, 0, null, false, 0, 0);
+    }
+
+    public CopyReport getReport() {
+        return report;
+    }
+
+    /** Returns whether the copy is closed and its files were deleted. */
+    public boolean isDeleted() {
+        return isDeleted;
+    }
+
+    /** Returns since when this owner has waited for Kafka or for its disk, or {@link Long#MAX_VALUE}. */
+    public long getWaitingSinceMs() {
+        return waitingSinceMs;
+    }
+
+    void markWaiting(long nowMs) {
+        if (waitingSinceMs == Long.MAX_VALUE) {
+            waitingSinceMs = nowMs;
+        }
+    }
+
+    void markProgress() {
+        if (waitingSinceMs != Long.MAX_VALUE) {
+            waitingSinceMs = Long.MAX_VALUE;
+        }
+    }
+
+    void reportVerdict(Verdict latest) {
+        if (latest.kind() != Verdict.Kind.HALT) {
+            LOGGER.info("Task {}: {}: {}", partition, latest.kind(), latest.reason());
+        } else if (!latest.equals(verdict)) {
+            LOGGER.error("Task {}: {}: {}", partition, latest.kind(), latest.reason());
+        }
+        verdict = latest;
+        listener.onVerdict(partition, latest);
+    }
+
+    void update(Phase phase, long nowMs) {
+        PhaseName previous = report.phase();
+        if (phase.getName() == previous && nowMs < nextReportMs) {
+            return;
+        }
+        nextReportMs = nowMs + REPORT_INTERVAL_MS;
+        report = createReport(phase);
+        isDeleted = phase instanceof Phase.Closed closed && closed.retention().isDeleted();
+        if (phase.getName() != previous) {
+            LOGGER.debug("Task {}: {} -> {}", partition, previous, phase.getName());
+            listener.onTransition(partition, previous, phase.getName());
+            onTransition.run();
+        }
+    }
+
+    private CopyReport createReport(Phase phase) {
+        long offset = copy.getChangelogOffset();
+        long changelogLag = -1;
+        long inputLag = 0;
+        Verdict shownVerdict = verdict;
+        Follower follower = phase instanceof Phase.Following following
+                ? following.follower()
+                : phase instanceof Phase.Acquiring acquiring
+                        ? acquiring.acquisition().getFollower()
+                        : null;
+        if (follower != null) {
+            changelogLag = follower.getLag();
+            String rebuildReason = copy.getRebuildReason();
+            shownVerdict = rebuildReason == null ? verdict : new Verdict(Verdict.Kind.REBUILD, rebuildReason);
+            offset = follower.isAnchored() ? Math.max(offset, follower.getPosition()) : offset;
+        }
+        if (phase instanceof Phase.Running running) {
+            changelogLag = 0;
+            inputLag = running.task().getExecution().getInputLag();
+            processedCount = processedBeforeRun + running.task().getExecution().getProcessedCount();
+        } else {
+            processedBeforeRun = processedCount;
+        }
+        boolean isBlocked = copy.isForeign()
+                || (phase instanceof Phase.Halted halted
+                        && halted.halt().getFault().kind() == Fault.Kind.COPY);
+        return new CopyReport(
+                partition,
+                phase.getName(),
+                offset,
+                changelogLag,
+                inputLag,
+                shownVerdict,
+                isBlocked,
+                processedCount,
+                copy.getDiskBytes());
+    }
+}

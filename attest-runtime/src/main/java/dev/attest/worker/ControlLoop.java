@@ -1,0 +1,203 @@
+package dev.attest.worker;
+
+import dev.attest.control.ControlReader;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.LogMonitor;
+import dev.attest.control.WorkerId;
+import dev.attest.log.Log;
+import dev.attest.ownership.Fencer;
+import dev.attest.ownership.OwnershipContext;
+import dev.attest.placement.PlacementActor;
+import dev.attest.placement.PlacementContext;
+import dev.attest.placement.WorkerReport;
+import dev.attest.program.Program;
+import dev.attest.runtime.Loop;
+import dev.attest.runtime.RandomIds;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.task.CopyReport;
+import dev.attest.task.TaskContext;
+import dev.attest.task.TaskReporter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The control thread: reads the control topic, checks the log, sends heartbeats and directs the shutdown. */
+final class ControlLoop extends Loop {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlLoop.class);
+    private static final long HANDOVER_TIMEOUT_MS = 30_000;
+    private static final long CLOSE_TIMEOUT_MS = 10_000;
+    private static final long BALANCE_INTERVAL_MS = 5_000;
+
+    private final ControlReader control;
+    private final TaskContext context;
+    private final RandomGenerator random;
+    private final List<TaskLoop> taskLoops;
+    private final TaskDispatcher dispatcher;
+    private volatile boolean isLeaving;
+    private volatile boolean isClosing;
+    private volatile boolean hasJoined;
+    private volatile long lastStepMs;
+    private @Nullable PlacementActor placement;
+    private @Nullable CompletableFuture<?> exitAnnouncement;
+    private long deadlineMs = Long.MAX_VALUE;
+    private long nextBalanceMs = Long.MIN_VALUE;
+
+    ControlLoop(WorkerSettings settings, Program program, WorkerEnvironment environment) {
+        super(environment.clock());
+        Log log = environment.log();
+        TopicPartition controlPartition = program.getTopics().getControl();
+        random = environment.random().split();
+        control = new ControlReader(log, controlPartition, this);
+        WorkerId worker = new WorkerId(environment.directory().getDirectoryId(), RandomIds.createId(random));
+        OwnershipContext ownership =
+                new OwnershipContext(worker, control, new ControlWriter(log, controlPartition), new Fencer(log));
+        LogMonitor monitor = new LogMonitor(log, program, control, this, settings.logCheckIntervalMs());
+        context = new TaskContext(
+                settings,
+                program,
+                log,
+                environment.directory(),
+                ownership,
+                monitor,
+                environment.clock(),
+                environment.listener());
+        taskLoops = Stream.generate(
+                        () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
+                .limit(settings.threadCount())
+                .toList();
+        dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
+        lastStepMs = getNowMs();
+    }
+
+    List<TaskLoop> getTaskLoops() {
+        return taskLoops;
+    }
+
+    TaskDispatcher getDispatcher() {
+        return dispatcher;
+    }
+
+    WorkerId getWorkerId() {
+        return context.ownership().worker();
+    }
+
+    void requestStop() {
+        isLeaving = true;
+        wake();
+    }
+
+    WorkerStatus getStatus() {
+        return new WorkerStatus(
+                getWorkerId(),
+                hasJoined,
+                context.monitor().getFault(),
+                context.clock().getMonotonicMs() - lastStepMs,
+                createReport());
+    }
+
+    private WorkerReport createReport() {
+        long nowMs = context.clock().getMonotonicMs();
+        long stalledSinceMs = nowMs;
+        List<CopyReport> copies = new ArrayList<>();
+        for (TaskSlot slot : dispatcher.getSlots()) {
+            TaskReporter reporter = slot.getTask().getReporter();
+            stalledSinceMs = Math.min(stalledSinceMs, reporter.getWaitingSinceMs());
+            if (!reporter.isDeleted()) {
+                copies.add(reporter.getReport());
+            }
+        }
+        for (TaskLoop loop : taskLoops) {
+            stalledSinceMs = Math.min(stalledSinceMs, loop.getStalledSinceMs());
+        }
+        return new WorkerReport(nowMs - stalledSinceMs, isLeaving, copies);
+    }
+
+    @Override
+    protected void runStep() {
+        lastStepMs = getNowMs();
+        control.poll(partition -> {
+            if (hasJoined
+                    && !isClosing
+                    && partition < context.monitor().getChangelog().getPartitionCount()) {
+                dispatcher.updateTask(partition);
+            }
+        });
+        if (context.monitor().poll()) {
+            taskLoops.forEach(Loop::wake);
+        }
+        if (placement == null && !isLeaving && context.monitor().isStarted()) {
+            placement = joinApplication();
+        }
+        if (placement != null && exitAnnouncement == null) {
+            scheduleStep(placement.step());
+        }
+        if (isLeaving) {
+            advanceShutdown();
+        } else if (taskLoops.size() > 1 && hasReached(nextBalanceMs)) {
+            nextBalanceMs = getNowMs() + BALANCE_INTERVAL_MS;
+            dispatcher.balanceLoops();
+        }
+    }
+
+    private PlacementActor joinApplication() {
+        LogMonitor monitor = context.monitor();
+        int taskCount = monitor.getChangelog().getPartitionCount();
+        dispatcher.start();
+        hasJoined = true;
+        LOGGER.info(
+                "Worker {} joins application '{}' of {} tasks, with {} local copies",
+                getWorkerId(),
+                context.settings().applicationId(),
+                taskCount,
+                dispatcher.getSlots().size());
+        return new PlacementActor(new PlacementContext(
+                getWorkerId(),
+                context.settings(),
+                context.program().getTopics(),
+                taskCount,
+                context.log(),
+                control,
+                this::createReport,
+                monitor::getDescription,
+                context.clock(),
+                random,
+                this::wake));
+    }
+
+    /** Waits for the coordinator to move the tasks, closes the copies, and announces the exit, each with a timeout. */
+    private void advanceShutdown() {
+        if (!isClosing) {
+            deadlineMs = Math.min(deadlineMs, getNowMs() + HANDOVER_TIMEOUT_MS);
+            if (dispatcher.ownsTasks() && context.monitor().getFault() == null && !hasReached(deadlineMs)) {
+                return;
+            }
+            isClosing = true;
+            deadlineMs = getNowMs() + CLOSE_TIMEOUT_MS;
+            for (TaskLoop loop : taskLoops) {
+                var unused = watch(loop.getTermination());
+                loop.wake();
+            }
+        }
+        boolean isLate = hasReached(deadlineMs);
+        if (exitAnnouncement == null
+                && (isLate
+                        || taskLoops.stream()
+                                .allMatch(loop -> loop.getTermination().isDone()))) {
+            exitAnnouncement =
+                    watch(placement == null ? CompletableFuture.completedFuture(null) : placement.announceExit());
+        }
+        if (exitAnnouncement != null && (isLate || exitAnnouncement.isDone())) {
+            if (placement != null) {
+                placement.close();
+            }
+            control.close();
+            getTermination().complete(null);
+        }
+    }
+}

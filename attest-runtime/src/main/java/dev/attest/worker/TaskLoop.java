@@ -1,0 +1,174 @@
+package dev.attest.worker;
+
+import dev.attest.commit.Committer;
+import dev.attest.log.LogReader;
+import dev.attest.runtime.Loop;
+import dev.attest.runtime.RandomIds;
+import dev.attest.task.Task;
+import dev.attest.task.TaskContext;
+import dev.attest.task.TaskHost;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
+
+/** One processing thread: steps its tasks in turn and commits them in one session. */
+final class TaskLoop extends Loop implements TaskHost {
+    /** About two milliseconds of applying. */
+    private static final long RESTORE_BYTES_PER_STEP = 256 << 10;
+
+    private static final long OFFSET_PUBLISH_INTERVAL_MS = 1_000;
+
+    private final TaskContext context;
+    private final RandomGenerator random;
+    private final BooleanSupplier isClosing;
+    private final Committer committer;
+    private final LogReader inputReader;
+    private final LogReader changelogReader;
+    private final Queue<TaskSlot> arrivals = new ConcurrentLinkedQueue<>();
+    private final List<TaskSlot> slots = new ArrayList<>();
+    private Map<TopicPartition, Long> publishedOffsets = Map.of();
+    private volatile long stalledSinceMs = Long.MAX_VALUE;
+    private long restoreBudgetBytes;
+    private long nextPublishMs = Long.MIN_VALUE;
+    private int firstIndex;
+
+    TaskLoop(TaskContext context, RandomGenerator random, BooleanSupplier isClosing) {
+        super(context.clock());
+        this.context = context;
+        this.random = random;
+        this.isClosing = isClosing;
+        committer = new Committer(context.log(), context.settings(), this, random, context.listener());
+        inputReader = context.log().openReader(LogReader.Purpose.INPUT);
+        changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
+    }
+
+    /** Thread-safe. */
+    void addSlot(TaskSlot slot) {
+        slot.setHost(this);
+        arrivals.add(slot);
+        wake();
+    }
+
+    /** Returns since when the loop has been in one step or unable to commit, or {@link Long#MAX_VALUE}. Thread-safe. */
+    long getStalledSinceMs() {
+        return stalledSinceMs;
+    }
+
+    @Override
+    protected void runStep() {
+        stalledSinceMs = Math.min(getNowMs(), committer.getStalledSinceMs());
+        for (TaskSlot slot = arrivals.poll(); slot != null; slot = arrivals.poll()) {
+            slots.add(slot);
+        }
+        committer.poll();
+        stepTasks();
+        slots.removeIf(this::handOver);
+        pollCommitter();
+        publishOffsets();
+        stalledSinceMs = committer.getStalledSinceMs();
+        if (isClosing() && slots.stream().allMatch(slot -> slot.getTask().isClosed())) {
+            committer.close();
+            inputReader.close();
+            changelogReader.close();
+            getTermination().complete(null);
+        }
+    }
+
+    /** Starts with another task each time, so that none is always last for the shared budgets. */
+    private void stepTasks() {
+        restoreBudgetBytes = RESTORE_BYTES_PER_STEP;
+        int slotCount = slots.size();
+        int nextFirstIndex = -1;
+        for (int count = 0; count < slotCount; count++) {
+            int index = (firstIndex + count) % slotCount;
+            TaskSlot slot = slots.get(index);
+            slot.getTask().step(this, !equals(slot.getTarget()));
+            if (nextFirstIndex < 0 && (restoreBudgetBytes <= 0 || committer.isFull())) {
+                nextFirstIndex = index + 1;
+            }
+            if (getNowMs() != updateTime()) {
+                stalledSinceMs = Math.min(getNowMs(), committer.getStalledSinceMs());
+                pollCommitter();
+            }
+        }
+        firstIndex = nextFirstIndex < 0 ? firstIndex : nextFirstIndex;
+    }
+
+    private void pollCommitter() {
+        if (committer.poll()) {
+            scheduleStep(0);
+        }
+    }
+
+    private boolean handOver(TaskSlot slot) {
+        TaskLoop target = slot.getTarget();
+        if (equals(target) || isClosing() || !slot.getTask().detachFromHost()) {
+            return false;
+        }
+        target.addSlot(slot);
+        return true;
+    }
+
+    private void publishOffsets() {
+        if (getNowMs() < nextPublishMs) {
+            return;
+        }
+        nextPublishMs = getNowMs() + OFFSET_PUBLISH_INTERVAL_MS;
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        for (TaskSlot slot : slots) {
+            Task task = slot.getTask();
+            task.getCommittedPositions()
+                    .forEach((topic, position) ->
+                            offsets.put(new TopicPartition(topic, task.getPartition()), position.offset()));
+        }
+        if (!offsets.isEmpty() && !offsets.equals(publishedOffsets)) {
+            context.log().publishOffsets(offsets);
+        }
+        publishedOffsets = offsets;
+    }
+
+    @Override
+    public Committer getCommitter() {
+        return committer;
+    }
+
+    @Override
+    public LogReader getInputReader() {
+        return inputReader;
+    }
+
+    @Override
+    public LogReader getChangelogReader() {
+        return changelogReader;
+    }
+
+    @Override
+    public UUID createId() {
+        return RandomIds.createId(random);
+    }
+
+    @Override
+    public boolean hasRestoreBudget() {
+        if (restoreBudgetBytes <= 0) {
+            scheduleStep(0);
+        }
+        return restoreBudgetBytes > 0;
+    }
+
+    @Override
+    public void chargeRestoreBudget(long byteCount) {
+        restoreBudgetBytes -= byteCount;
+    }
+
+    @Override
+    public boolean isClosing() {
+        return isClosing.getAsBoolean();
+    }
+}

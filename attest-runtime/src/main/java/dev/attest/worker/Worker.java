@@ -1,0 +1,80 @@
+package dev.attest.worker;
+
+import dev.attest.control.WorkerId;
+import dev.attest.program.Program;
+import dev.attest.runtime.Loop;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.StateReader;
+import dev.attest.task.CommittedReads;
+import dev.attest.task.PhaseName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One worker, as loops that {@link WorkerThreads} or a simulation drives. Thread-safe. */
+public final class Worker {
+    private final ControlLoop control;
+    private final List<Loop> actors;
+
+    public Worker(WorkerSettings settings, Program program, WorkerEnvironment environment) {
+        control = new ControlLoop(settings, program, environment);
+        actors = Stream.<Loop>concat(Stream.of(control), control.getTaskLoops().stream())
+                .toList();
+        for (TaskLoop loop : control.getTaskLoops()) {
+            var unused = loop.getTermination().whenComplete((result, failure) -> {
+                if (failure != null) {
+                    control.getTermination().completeExceptionally(failure);
+                }
+            });
+        }
+    }
+
+    public WorkerId getId() {
+        return control.getWorkerId();
+    }
+
+    /** Returns the control loop, then the processing loops. Each is stepped by one thread at a time. */
+    public List<Loop> getActors() {
+        return actors;
+    }
+
+    /** Starts to hand the tasks over. */
+    public void requestStop() {
+        control.requestStop();
+    }
+
+    /** Completes after a requested stop, or exceptionally when a loop fails. No loop needs a step afterwards. */
+    public CompletableFuture<Void> getTermination() {
+        return control.getTermination();
+    }
+
+    public WorkerStatus getStatus() {
+        return control.getStatus();
+    }
+
+    /**
+     * Calls {@code function} on the task's thread with its committed state and last commit, which is null before the
+     * first one. Fails with {@link IllegalStateException} unless the task is running on this worker.
+     */
+    public <T> CompletableFuture<T> readCommitted(
+            int partition, BiFunction<StateReader, @Nullable CommitPoint, T> function) {
+        TaskSlot slot = control.getDispatcher().getSlot(partition);
+        if (slot == null) {
+            return CompletableFuture.failedFuture(CommittedReads.createRefusal(partition, PhaseName.CLOSED));
+        }
+        CompletableFuture<T> result = slot.getTask().readCommitted(function);
+        slot.wakeHost();
+        if (getTermination().isDone()) {
+            result.completeExceptionally(CommittedReads.createRefusal(partition, PhaseName.CLOSED));
+        }
+        return result;
+    }
+
+    /** Closes the stores that an abnormal termination left open. Requires that no loop is in a step or gets another. */
+    public void closeStores() {
+        control.getDispatcher().getSlots().forEach(slot -> slot.getTask().close());
+    }
+}

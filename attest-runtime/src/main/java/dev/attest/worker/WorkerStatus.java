@@ -1,0 +1,15 @@
+package dev.attest.worker;
+
+import dev.attest.control.WorkerId;
+import dev.attest.placement.WorkerReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's view of itself.
+ *
+ * @param hasJoined whether it has passed its start-up checks and sends heartbeats
+ * @param fault the failed check on Kafka that stops all its tasks, or null
+ * @param controlIdleMs the time since its control thread last began a step
+ */
+public record WorkerStatus(
+        WorkerId id, boolean hasJoined, @Nullable String fault, long controlIdleMs, WorkerReport report) {}
