@@ -1,0 +1,42 @@
+package dev.attest.placement;
+
+import dev.attest.control.WorkerId;
+import dev.attest.task.CopyReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of an application's workers and tasks. Counters are up to two seconds old; phases and verdicts are current.
+ *
+ * @param coordinator null if the last one is down
+ * @param workers the live workers, by name
+ * @param tasks by partition
+ */
+public record ClusterStatus(@Nullable WorkerId coordinator, List<Worker> workers, List<Task> tasks) {
+    /** A live worker. See {@link WorkerReport} for {@code stalledMs} and {@code isLeaving}. */
+    public record Worker(
+            WorkerId id, String name, String zone, int threadCount, long uptimeMs, long stalledMs, boolean isLeaving) {}
+
+    /**
+     * One task.
+     *
+     * @param owner null if the task is not placed
+     * @param haltReason the reason of a published halt, which binds every copy
+     */
+    public record Task(
+            int partition,
+            @Nullable Copy owner,
+            List<Copy> standbys,
+            @Nullable String haltReason) {}
+
+    /**
+     * A copy that a placement names.
+     *
+     * @param worker null if the worker is down
+     * @param report null if the worker is down or has not opened the copy yet
+     */
+    public record Copy(
+            WorkerId workerId,
+            @Nullable Worker worker,
+            @Nullable CopyReport report) {}
+}

@@ -1,0 +1,82 @@
+package dev.attest.placement;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.WorkerId;
+import dev.attest.task.CopyReport;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Joins placements and halts with the reports of the live workers. */
+final class ClusterStatusBuilder {
+    private record CopyKey(WorkerId worker, int partition) {}
+
+    private final Map<WorkerId, ClusterStatus.Worker> workers = new LinkedHashMap<>();
+    private final Map<CopyKey, CopyReport> reports = new HashMap<>();
+
+    private ClusterStatusBuilder() {}
+
+    static ClusterStatus build(
+            int taskCount,
+            @Nullable WorkerId coordinator,
+            List<Peer> livePeers,
+            List<ControlRecord.Placement> placements,
+            List<ControlRecord.Halt> halts) {
+        ClusterStatusBuilder builder = new ClusterStatusBuilder();
+        livePeers.forEach(builder::addWorker);
+        Map<Integer, ControlRecord.Placement> placementsByPartition = new HashMap<>();
+        placements.forEach(placement -> placementsByPartition.put(placement.partition(), placement));
+        Map<Integer, String> haltReasons = new HashMap<>();
+        halts.forEach(halt -> haltReasons.put(halt.partition(), halt.reason()));
+        return new ClusterStatus(
+                builder.workers.containsKey(coordinator) ? coordinator : null,
+                builder.workers.values().stream()
+                        .sorted(Comparator.comparing(ClusterStatus.Worker::name))
+                        .toList(),
+                IntStream.range(0, taskCount)
+                        .mapToObj(partition -> builder.createTask(
+                                partition, placementsByPartition.get(partition), haltReasons.get(partition)))
+                        .toList());
+    }
+
+    private void addWorker(Peer peer) {
+        Heartbeat heartbeat = peer.heartbeat;
+        Heartbeat.Details details = peer.details;
+        if (heartbeat != null && details != null) {
+            workers.put(
+                    peer.id,
+                    new ClusterStatus.Worker(
+                            peer.id,
+                            details.workerName(),
+                            details.zone(),
+                            details.threadCount(),
+                            heartbeat.uptimeMs(),
+                            heartbeat.stalledMs(),
+                            peer.isLeaving()));
+            details.copies().forEach(copy -> reports.put(new CopyKey(peer.id, copy.partition()), copy));
+        }
+    }
+
+    private ClusterStatus.Task createTask(
+            int partition, ControlRecord.@Nullable Placement placement, @Nullable String haltReason) {
+        if (placement == null) {
+            return new ClusterStatus.Task(partition, null, List.of(), haltReason);
+        }
+        WorkerId owner = placement.owner();
+        return new ClusterStatus.Task(
+                partition,
+                owner == null ? null : createCopy(owner, partition),
+                placement.standbys().stream()
+                        .map(standby -> createCopy(standby, partition))
+                        .toList(),
+                haltReason);
+    }
+
+    private ClusterStatus.Copy createCopy(WorkerId worker, int partition) {
+        return new ClusterStatus.Copy(worker, workers.get(worker), reports.get(new CopyKey(worker, partition)));
+    }
+}

@@ -1,0 +1,197 @@
+package dev.attest.placement;
+
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.WorkerId;
+import dev.attest.log.Cursor;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.Topics;
+import dev.attest.runtime.Clock;
+import dev.attest.store.InputPosition;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@link ClusterStatus} from the control and heartbeat topics, and writes nothing. */
+public final class ClusterStatusReader {
+    /** The wait for the next heartbeat of a worker before it is shown as down. */
+    private static final long LIVENESS_TIMEOUT_MS = 1_200;
+
+    /** The heartbeats per worker to read back, which at the default interval include one with details. */
+    private static final int BACKLOG_PER_WORKER = 15;
+
+    private static final long POLL_TIMEOUT_MS = 50;
+    private static final long READ_TIMEOUT_MS = 30_000;
+
+    private final Log log;
+    private final Topics topics;
+    private final Semaphore wakeups = new Semaphore(0);
+    private final Map<ByteBuffer, ControlRecord> controlRecords = new LinkedHashMap<>();
+    private final Map<WorkerId, Peer> peers = new LinkedHashMap<>();
+    private final Set<WorkerId> liveWorkers = new HashSet<>();
+
+    private ClusterStatusReader(Log log, String applicationId) {
+        this.log = log;
+        topics = new Topics(applicationId, List.of(), List.of(), List.of());
+    }
+
+    /**
+     * Blocks for about one heartbeat interval, or for about a second if a worker is down.
+     *
+     * @return empty if the application's topics do not exist
+     * @throws LogException if the log cannot be read
+     */
+    public static Optional<ClusterStatus> readStatus(Log log, String applicationId) throws InterruptedException {
+        try {
+            return new ClusterStatusReader(log, applicationId).read();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof LogException cause ? cause : e;
+        }
+    }
+
+    private Optional<ClusterStatus> read() throws InterruptedException {
+        Map<String, LogDescription.Topic> described =
+                log.describeTopics(topics.listAll()).join().topics();
+        LogDescription.Topic changelog = described.get(topics.getChangelog());
+        if (changelog == null || described.size() < topics.listAll().size()) {
+            return Optional.empty();
+        }
+        // The control topic is read up to its end again afterwards, so that placements are as recent as reports.
+        try (LogReader controlReader = log.openReader(LogReader.Purpose.CONTROL);
+                LogReader heartbeatReader = log.openReader(LogReader.Purpose.CONTROL);
+                Cursor control = openCursor(controlReader, topics.getControl(), LogReader.EARLIEST)) {
+            OffsetRange range = log.getOffsets(topics.getControl()).join();
+            readControl(control, range);
+            readHeartbeats(heartbeatReader);
+            applyControl(control);
+        }
+        return Optional.of(createStatus(changelog.getPartitionCount()));
+    }
+
+    private Cursor openCursor(LogReader reader, TopicPartition partition, long offset) {
+        return reader.openCursor(partition, new InputPosition(offset, -1), wakeups::release);
+    }
+
+    private void readControl(Cursor cursor, OffsetRange range) throws InterruptedException {
+        long startMs = Clock.SYSTEM.getMonotonicMs();
+        long position = range.start();
+        while (position < range.end()) {
+            waitForRecords(topics.getControl(), startMs);
+            position = Math.max(position, applyControl(cursor));
+        }
+    }
+
+    /** Applies the fetched records, and returns the position after them, or -1 if there are none. */
+    private long applyControl(Cursor cursor) {
+        long position = -1;
+        for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
+            for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
+                controlRecords.compute(
+                        ByteBuffer.wrap(record.key()),
+                        (key, previous) -> record.value() == null ? null : ControlCodec.decodeValue(record.value()));
+            }
+            position = batch.next().offset();
+        }
+        return position;
+    }
+
+    private void readHeartbeats(LogReader reader) throws InterruptedException {
+        Leadership leadership = findLeadership();
+        OffsetRange range = log.getOffsets(topics.getHeartbeat()).join();
+        long backlog = BACKLOG_PER_WORKER * (leadership == null ? 1L : leadership.workerCount() + 1L);
+        long position = Math.max(range.start(), range.end() - backlog);
+        long startMs = Clock.SYSTEM.getMonotonicMs();
+        long backlogReadMs = startMs;
+        try (Cursor cursor = openCursor(reader, topics.getHeartbeat(), position)) {
+            while (position < range.end() || !hasHeardEveryone(Clock.SYSTEM.getMonotonicMs() - backlogReadMs)) {
+                waitForRecords(topics.getHeartbeat(), startMs);
+                for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
+                    batch.records()
+                            .forEach(record ->
+                                    addHeartbeat(Heartbeat.decode(record.value()), record.offset() >= range.end()));
+                    backlogReadMs = position < range.end() ? Clock.SYSTEM.getMonotonicMs() : backlogReadMs;
+                    position = batch.next().offset();
+                }
+            }
+        }
+    }
+
+    private void waitForRecords(TopicPartition partition, long startMs) throws InterruptedException {
+        if (Clock.SYSTEM.getMonotonicMs() - startMs > READ_TIMEOUT_MS) {
+            throw new LogException("Reading " + partition + " timed out after " + READ_TIMEOUT_MS + " ms", null);
+        }
+        if (wakeups.tryAcquire(POLL_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+            wakeups.drainPermits();
+        }
+    }
+
+    private void addHeartbeat(Heartbeat heartbeat, boolean isNew) {
+        if (heartbeat.state() == Heartbeat.State.EXITED) {
+            peers.remove(heartbeat.worker());
+            return;
+        }
+        Peer peer = peers.computeIfAbsent(heartbeat.worker(), Peer::new);
+        peer.heartbeat = heartbeat;
+        if (heartbeat.details() != null) {
+            peer.details = heartbeat.details();
+        }
+        if (isNew) {
+            liveWorkers.add(peer.id);
+        }
+    }
+
+    private boolean hasHeardEveryone(long waitedMs) {
+        if (peers.values().stream().anyMatch(peer -> liveWorkers.contains(peer.id) && peer.details == null)) {
+            return waitedMs >= LIVENESS_TIMEOUT_MS + HeartbeatSender.DETAILS_INTERVAL_MS;
+        }
+        return waitedMs >= LIVENESS_TIMEOUT_MS
+                || (!peers.isEmpty()
+                        && liveWorkers.containsAll(peers.keySet())
+                        && listRecords(ControlRecord.Placement.class).stream()
+                                .allMatch(placement ->
+                                        placement.owner() == null || liveWorkers.contains(placement.owner())));
+    }
+
+    private <T extends ControlRecord> List<T> listRecords(Class<T> type) {
+        return controlRecords.values().stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+
+    private @Nullable Leadership findLeadership() {
+        return listRecords(ControlRecord.Beacon.class).stream()
+                .findFirst()
+                .map(Leadership::decode)
+                .orElse(null);
+    }
+
+    private ClusterStatus createStatus(int taskCount) {
+        List<Peer> livePeers = peers.values().stream()
+                .filter(peer -> liveWorkers.contains(peer.id))
+                .toList();
+        Leadership leadership = findLeadership();
+        return ClusterStatusBuilder.build(
+                taskCount,
+                leadership == null
+                        ? null
+                        : leadership.succession().stream().findFirst().orElse(null),
+                livePeers,
+                listRecords(ControlRecord.Placement.class),
+                listRecords(ControlRecord.Halt.class));
+    }
+}

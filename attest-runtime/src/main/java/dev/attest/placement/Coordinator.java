@@ -1,0 +1,209 @@
+package dev.attest.placement;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.Logged;
+import dev.attest.control.TaskControl;
+import dev.attest.control.WorkerId;
+import dev.attest.log.LogDescription;
+import dev.attest.placement.plan.ClusterState;
+import dev.attest.placement.plan.Member;
+import dev.attest.placement.plan.Move;
+import dev.attest.placement.plan.Plan;
+import dev.attest.placement.plan.Planner;
+import dev.attest.placement.plan.TaskState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the planner's input from heartbeats and control records, and writes its output. */
+final class Coordinator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+
+    /** The interval of the plans that may start optional moves. Every change also causes a plan. */
+    private static final long BALANCE_INTERVAL_MS = 500;
+
+    /** The time for which a dead worker is expected to return with its disk. */
+    private static final long RETURN_TIMEOUT_MS = 20_000;
+
+    /** The time for which partition leaders must stay put before tasks follow them; a broker restart is shorter. */
+    private static final long LEADER_STABILITY_MS = 120_000;
+
+    /** After a restart of the cluster, how long tasks wait for their disks since the last join, in failure timeouts. */
+    private static final int RESTART_WAIT_FACTOR = 5;
+
+    /** The longest wait for further workers at a start of the cluster, in failure timeouts. */
+    private static final int MAX_START_WAIT_FACTOR = 15;
+
+    private record Ownership(@Nullable WorkerId owner, List<Logged<ControlRecord.Claim>> claims) {}
+
+    private final PlacementContext context;
+    private final FailureDetector detector;
+    private final LoadTracker loads;
+    private final StallDetector stalls;
+    private final PlacementWriter writer;
+    private final @Nullable Ownership[] ownerships;
+    private final long[] changeTimesMs;
+    private final long timeoutMs;
+    private Map<Integer, Move> moves = Map.of();
+    private List<Integer> leaders = List.of();
+    private long leaderChangeMs = Long.MIN_VALUE / 2;
+    private long plannedChangeCount = -1;
+    private long nextPlanMs = Long.MIN_VALUE / 2;
+    private long nextBalanceMs = Long.MIN_VALUE / 2;
+
+    Coordinator(PlacementContext context, FailureDetector detector, LoadTracker loads) {
+        this.context = context;
+        this.detector = detector;
+        this.loads = loads;
+        stalls = new StallDetector(context.settings().progressTimeoutMs());
+        writer = new PlacementWriter(context);
+        ownerships = new Ownership[context.taskCount()];
+        changeTimesMs = new long[context.taskCount()];
+        timeoutMs = context.settings().failureTimeoutMs();
+    }
+
+    /** Plans if anything has changed, and returns the milliseconds until the next call. */
+    long planIfDue(long nowMs) {
+        boolean isBalanceDue = nowMs >= nextBalanceMs;
+        if (!isBalanceDue && plannedChangeCount == countChanges()) {
+            return nextBalanceMs - nowMs;
+        }
+        if (nowMs < nextPlanMs) {
+            return nextPlanMs - nowMs;
+        }
+        if (isBalanceDue) {
+            nextBalanceMs = nowMs + BALANCE_INTERVAL_MS;
+            loads.updateWeights();
+        }
+        plannedChangeCount = countChanges();
+        writer.removeFinishedWrites();
+        ClusterState state = createState(isBalanceDue, nowMs);
+        Plan plan = Planner.computePlan(state);
+        moves = plan.moves();
+        for (Placement placement : plan.placements()) {
+            if (!writer.write(placement)) {
+                plannedChangeCount = -1;
+            } else if (placement.owner() != null
+                    && !state.tasks().get(placement.partition()).control().isOwner(placement.owner())) {
+                LOGGER.info("Placing task {} on worker {}", placement.partition(), placement.owner());
+            }
+        }
+        // A plan costs time in proportion to the tasks; this interval keeps planning to a small share of a core.
+        nextPlanMs = nowMs + 5 + context.taskCount() / 40;
+        return nextPlanMs - nowMs;
+    }
+
+    private long countChanges() {
+        return detector.getChangeCount() + context.control().getPosition();
+    }
+
+    private ClusterState createState(boolean isBalanceDue, long nowMs) {
+        readLeaders(nowMs);
+        Set<Peer> namedPeers = new LinkedHashSet<>();
+        List<TaskState> tasks = new ArrayList<>();
+        for (int partition = 0; partition < context.taskCount(); partition++) {
+            tasks.add(createTask(partition, namedPeers, nowMs));
+        }
+        List<Peer> livePeers = detector.getPeers().stream()
+                .filter(peer -> !peer.isDead && peer.heartbeat != null)
+                .toList();
+        long disruptionMs = Math.max(leaderChangeMs, detector.getLastOutageMs());
+        boolean isLogDisrupted = leaders.contains(-1)
+                || nowMs - disruptionMs < context.settings().progressTimeoutMs();
+        stalls.update(livePeers, isLogDisrupted, nowMs);
+        List<Member> members = detector.getPeers().stream()
+                .filter(peer -> !peer.isDead || namedPeers.contains(peer))
+                .map(peer -> createMember(peer, nowMs))
+                .toList();
+        boolean isStarting = isStarting(namedPeers, livePeers.size(), nowMs);
+        ClusterState.Scope scope = ClusterState.Scope.REPAIR;
+        if (isBalanceDue && !isStarting && !isLogDisrupted && nowMs - detector.getLastJoinMs() >= timeoutMs) {
+            scope = nowMs - leaderChangeMs < LEADER_STABILITY_MS
+                    ? ClusterState.Scope.BALANCE_LOAD
+                    : ClusterState.Scope.GROUP_BY_LEADER;
+        }
+        return new ClusterState(members, tasks, context.settings().standbyCount(), isStarting, scope);
+    }
+
+    private void readLeaders(long nowMs) {
+        LogDescription.Topic changelog =
+                context.description().get().topics().get(context.topics().getChangelog());
+        if (changelog != null && !changelog.leaders().equals(leaders)) {
+            // The first leaders of a new topic are no change.
+            boolean isChange = IntStream.range(0, Math.min(leaders.size(), changelog.getPartitionCount()))
+                    .anyMatch(i -> leaders.get(i) >= 0
+                            && !leaders.get(i).equals(changelog.leaders().get(i)));
+            leaderChangeMs = isChange ? nowMs : leaderChangeMs;
+            leaders = changelog.leaders();
+        }
+    }
+
+    private TaskState createTask(int partition, Set<Peer> namedPeers, long nowMs) {
+        TaskControl control = writer.getTask(partition);
+        Placement placement =
+                control.placement() == null ? null : control.placement().value();
+        WorkerId owner = placement == null ? null : placement.owner();
+        Consumer<WorkerId> addNamed = worker -> namedPeers.add(detector.expectPeer(worker, nowMs));
+        if (owner != null) {
+            addNamed.accept(owner);
+        }
+        if (placement != null) {
+            placement.standbys().forEach(addNamed);
+        }
+        control.claims().forEach(claim -> addNamed.accept(claim.value().worker()));
+        Ownership ownership = new Ownership(owner, control.claims());
+        if (!ownership.equals(ownerships[partition])) {
+            ownerships[partition] = ownership;
+            changeTimesMs[partition] = nowMs;
+        }
+        return new TaskState(
+                control,
+                nowMs - changeTimesMs[partition],
+                loads.getWeight(partition),
+                partition < leaders.size() ? leaders.get(partition) : -1,
+                moves.get(partition));
+    }
+
+    private Member createMember(Peer peer, long nowMs) {
+        Heartbeat.Details details = peer.details;
+        if (peer.isDead) {
+            boolean mayReturn = !peer.isReplaced && nowMs - peer.deathMs < RETURN_TIMEOUT_MS;
+            return new Member(
+                    peer.id, mayReturn ? Member.Status.ABSENT : Member.Status.GONE, peer.getZone(), 1, Map.of());
+        }
+        if (details == null) {
+            return new Member(peer.id, Member.Status.PENDING, "", 1, Map.of());
+        }
+        Member.Status status = stalls.getStatus(peer, nowMs);
+        if (status != Member.Status.STALLED && peer.isLeaving()) {
+            status = Member.Status.LEAVING;
+        }
+        return new Member(peer.id, status, details.zone(), details.threadCount(), peer.copies);
+    }
+
+    /** Returns whether the cluster is starting for the first time, or restarting with some of its disks still missing. */
+    private boolean isStarting(Set<Peer> namedPeers, int liveCount, long nowMs) {
+        if (detector.getObservedMs() >= MAX_START_WAIT_FACTOR * timeoutMs) {
+            return false;
+        }
+        long quietMs = nowMs - detector.getLastJoinMs();
+        if (namedPeers.isEmpty()) {
+            return quietMs < timeoutMs;
+        }
+        long directoryCount = namedPeers.stream()
+                .map(peer -> peer.id.directoryId())
+                .distinct()
+                .count();
+        return quietMs < RESTART_WAIT_FACTOR * timeoutMs
+                && directoryCount > liveCount
+                && namedPeers.stream().anyMatch(peer -> peer.heartbeat == null && !peer.isReplaced);
+    }
+}

@@ -1,0 +1,149 @@
+package dev.attest.placement;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.Logged;
+import dev.attest.control.WorkerId;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.UnsupportedFormatException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the beacon, and writes it when this worker is or should become the coordinator.
+ *
+ * <p>The coordinator is the author of the latest beacon. A worker that reads another's beacon stops writing its own, so
+ * of several that start at once only the last remains. A worker takes over when everyone before it in the succession
+ * is dead, or when beacons have stopped for long although heartbeats flow.
+ */
+final class Election {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
+    private static final int DEPUTY_COUNT = 2;
+
+    /** Spreads the times at which workers start to read heartbeats after the beacon has stopped. */
+    private static final long JITTER_PER_WORKER_MS = 20;
+
+    private static final long MIN_BEACON_INTERVAL_MS = 50;
+
+    private final PlacementContext context;
+    private final long beaconIntervalMs;
+    private final long beaconTimeoutMs;
+    private final double jitterFraction;
+    private Leadership leadership = new Leadership(List.of(), 0, 0, 0);
+    private long beaconOffset = -1;
+    private long beaconReadMs;
+    private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(-1L);
+    private long sentMs = Long.MIN_VALUE / 2;
+    private long requestSentMs = Long.MIN_VALUE / 2;
+
+    Election(PlacementContext context) {
+        this.context = context;
+        beaconIntervalMs = context.settings().failureTimeoutMs() / 2;
+        beaconTimeoutMs = 3 * beaconIntervalMs;
+        jitterFraction = context.random().nextDouble();
+    }
+
+    /** Reads the latest beacon, and returns whether it asks for this worker's details. */
+    boolean readBeacon(long nowMs) {
+        Logged<ControlRecord.Beacon> beacon = context.control().getBeacon();
+        if (beacon == null || beacon.offset() == beaconOffset) {
+            return false;
+        }
+        Leadership previous = leadership;
+        boolean wasCoordinator = isCoordinator();
+        try {
+            leadership = Leadership.decode(beacon.value());
+        } catch (CorruptionException | UnsupportedFormatException e) {
+            LOGGER.warn("Cannot read the beacon at offset {}: {}", beacon.offset(), e.getMessage());
+            leadership = new Leadership(List.of(), 0, context.clock().getEpochMs(), 0);
+        }
+        long ageMs = beaconOffset >= 0 ? 0 : context.clock().getEpochMs() - leadership.epochMs();
+        beaconReadMs = nowMs - Math.max(0, Math.min(ageMs, beaconTimeoutMs));
+        beaconOffset = beacon.offset();
+        if (wasCoordinator != isCoordinator()) {
+            LOGGER.info("Worker {} is {} the coordinator", context.worker(), wasCoordinator ? "no longer" : "now");
+        }
+        return previous.reportRequestId() != leadership.reportRequestId();
+    }
+
+    /** Returns whether this worker should read heartbeats. */
+    boolean isObserver(long nowMs) {
+        long jitterMs = (long) (jitterFraction * JITTER_PER_WORKER_MS * leadership.workerCount());
+        return beaconOffset < 0
+                || nowMs - beaconReadMs >= beaconTimeoutMs + jitterMs
+                || leadership.succession().stream()
+                        .anyMatch(worker ->
+                                worker.directoryId().equals(context.worker().directoryId()));
+    }
+
+    private boolean isCoordinator() {
+        return leadership.succession().indexOf(context.worker()) == 0;
+    }
+
+    /** Returns whether this worker may write placements: it has recently read the control topic up to its own beacon. */
+    boolean hasLease(long nowMs) {
+        return isCoordinator() && nowMs - beaconReadMs < beaconTimeoutMs;
+    }
+
+    /** Writes a beacon if one is due. {@code detector} is current. */
+    void writeBeaconIfDue(FailureDetector detector, long nowMs) {
+        boolean isReadBack = pendingAppend.isDone()
+                && (pendingAppend.isCompletedExceptionally() || pendingAppend.join() <= beaconOffset);
+        if (!isReadBack
+                || nowMs - sentMs < MIN_BEACON_INTERVAL_MS
+                || !(isCoordinator() || shouldTakeOver(detector, nowMs))) {
+            return;
+        }
+        List<Peer> livePeers = detector.getPeers().stream()
+                .filter(peer -> !peer.isDead && peer.heartbeat != null)
+                .toList();
+        List<WorkerId> succession = selectSuccession(livePeers);
+        boolean needsReports =
+                nowMs - requestSentMs >= beaconIntervalMs && livePeers.stream().anyMatch(peer -> peer.details == null);
+        if (needsReports || nowMs - sentMs >= beaconIntervalMs || !succession.equals(leadership.succession())) {
+            long requestId = leadership.reportRequestId() + (needsReports ? 1 : 0);
+            Leadership next =
+                    new Leadership(succession, livePeers.size(), context.clock().getEpochMs(), requestId);
+            pendingAppend = new ControlWriter(context.log(), context.topics().getControl()).append(next.encode());
+            sentMs = nowMs;
+            requestSentMs = needsReports ? nowMs : requestSentMs;
+        }
+    }
+
+    private boolean shouldTakeOver(FailureDetector detector, long nowMs) {
+        List<WorkerId> succession = leadership.succession();
+        int index = succession.indexOf(context.worker());
+        List<WorkerId> predecessors = index < 0 ? succession : succession.subList(0, index);
+        // Every timeout starts at once, also after the first live predecessor.
+        long liveCount = predecessors.stream()
+                .filter(worker -> !detector.expectPeer(worker, nowMs).isDead)
+                .count();
+        long silenceMs = nowMs - Math.max(beaconReadMs, detector.getLastOutageMs());
+        return liveCount == 0 || silenceMs >= (2 + 2 * liveCount) * beaconTimeoutMs;
+    }
+
+    /** Keeps the present deputies, which have the reports, and adds long-lived workers, from other zones if possible. */
+    private List<WorkerId> selectSuccession(List<Peer> livePeers) {
+        List<WorkerId> succession = new ArrayList<>(List.of(context.worker()));
+        Set<String> zones = new HashSet<>(List.of(context.settings().zone()));
+        for (int i = 0; i < DEPUTY_COUNT; i++) {
+            livePeers.stream()
+                    .filter(peer -> !succession.contains(peer.id))
+                    .min(Comparator.comparing(Peer::isLeaving)
+                            .thenComparing(peer -> zones.contains(peer.getZone()))
+                            .thenComparing(peer -> !leadership.succession().contains(peer.id))
+                            .thenComparingLong(peer -> peer.startMs))
+                    .ifPresent(peer -> {
+                        succession.add(peer.id);
+                        zones.add(peer.getZone());
+                    });
+        }
+        return succession;
+    }
+}

@@ -1,0 +1,133 @@
+package dev.attest.placement;
+
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Appends this worker's heartbeats, one at a time. */
+final class HeartbeatSender {
+    /** The longest interval between two heartbeats with details. */
+    static final long DETAILS_INTERVAL_MS = 2_000;
+
+    /** The shortest interval between two heartbeats, which batches a burst of phase changes. */
+    private static final long MIN_INTERVAL_MS = 10;
+
+    private final PlacementContext context;
+    private final long startMs;
+    private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(0L);
+    private @Nullable WorkerReport sentReport;
+    private long sentMs;
+    private long detailsSentMs;
+    private boolean isHeartbeatRequested;
+    private boolean areDetailsRequested = true;
+
+    /** Whether a heartbeat is due, so that the end of the pending append must cause a step. */
+    private volatile boolean isWaiting;
+
+    private volatile boolean hasExited;
+
+    HeartbeatSender(PlacementContext context) {
+        this.context = context;
+        startMs = context.clock().getMonotonicMs();
+        sentMs = startMs - MIN_INTERVAL_MS;
+    }
+
+    long getStartMs() {
+        return startMs;
+    }
+
+    /** Causes a heartbeat that is sent no earlier than {@code timeMs}, which has passed. */
+    void requestHeartbeatAfter(long timeMs) {
+        isHeartbeatRequested |= sentMs < timeMs;
+    }
+
+    void requestDetails() {
+        areDetailsRequested = true;
+    }
+
+    /** Sends a heartbeat if one is due, and returns the milliseconds until the next call. */
+    long sendIfDue(long nowMs) {
+        long intervalMs = context.settings().heartbeatIntervalMs();
+        // A report costs time in proportion to its copies.
+        long minIntervalMs =
+                MIN_INTERVAL_MS + (sentReport == null ? 0 : sentReport.copies().size() / 20);
+        if (nowMs - sentMs < minIntervalMs) {
+            return sentMs + minIntervalMs - nowMs;
+        }
+        WorkerReport report = context.report().get();
+        areDetailsRequested |= pendingAppend.isCompletedExceptionally() || hasChanged(report);
+        if (hasExited || (!isHeartbeatRequested && !areDetailsRequested && nowMs - sentMs < intervalMs)) {
+            return Math.max(MIN_INTERVAL_MS, sentMs + intervalMs - nowMs);
+        }
+        isWaiting = true;
+        if (!pendingAppend.isDone()) {
+            return intervalMs;
+        }
+        isWaiting = false;
+        send(nowMs, report);
+        return intervalMs;
+    }
+
+    private void send(long nowMs, WorkerReport report) {
+        Heartbeat.Details details = null;
+        if (areDetailsRequested
+                || nowMs - detailsSentMs >= DETAILS_INTERVAL_MS
+                || report.copies().stream().anyMatch(HeartbeatSender::isRestoring)) {
+            WorkerSettings settings = context.settings();
+            details = new Heartbeat.Details(
+                    settings.workerName(), settings.zone(), settings.threadCount(), report.copies());
+            detailsSentMs = nowMs;
+        }
+        Heartbeat.State state = report.isLeaving() ? Heartbeat.State.LEAVING : Heartbeat.State.ACTIVE;
+        sentReport = report;
+        sentMs = nowMs;
+        isHeartbeatRequested = false;
+        areDetailsRequested = false;
+        pendingAppend = append(new Heartbeat(context.worker(), nowMs - startMs, state, report.stalledMs(), details));
+        var unused = pendingAppend.thenRun(() -> {
+            if (isWaiting) {
+                context.wakeup().run();
+            }
+        });
+    }
+
+    /** Thread-safe. */
+    CompletableFuture<?> sendExit() {
+        hasExited = true;
+        long uptimeMs = context.clock().getMonotonicMs() - startMs;
+        return append(new Heartbeat(context.worker(), uptimeMs, Heartbeat.State.EXITED, 0, null))
+                .exceptionally(error -> -1L);
+    }
+
+    private CompletableFuture<Long> append(Heartbeat heartbeat) {
+        return context.log().append(context.topics().getHeartbeat(), null, heartbeat.encode());
+    }
+
+    private static boolean isRestoring(CopyReport copy) {
+        return copy.phase() == PhaseName.ACQUIRING || copy.phase() == PhaseName.RESTORING;
+    }
+
+    /** Returns whether {@code report} differs from the last one sent in more than its counters. */
+    private boolean hasChanged(WorkerReport report) {
+        WorkerReport previous = sentReport;
+        if (previous == null
+                || previous.isLeaving() != report.isLeaving()
+                || previous.copies().size() != report.copies().size()) {
+            return true;
+        }
+        for (int i = 0; i < report.copies().size(); i++) {
+            CopyReport before = previous.copies().get(i);
+            CopyReport after = report.copies().get(i);
+            if (before.partition() != after.partition()
+                    || before.phase() != after.phase()
+                    || before.isBlocked() != after.isBlocked()
+                    || !Objects.equals(before.verdict(), after.verdict())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.attest.placement.plan;
+
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.Logged;
+import dev.attest.control.WorkerId;
+import dev.attest.task.CopyReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** The mutable placement that the planner's stages edit. */
+final class Draft {
+    final ClusterState state;
+    final List<DraftTask> tasks = new ArrayList<>();
+
+    /** The workers that accept tasks. */
+    final List<DraftWorker> candidates = new ArrayList<>();
+
+    private final Map<WorkerId, DraftWorker> workers = new LinkedHashMap<>();
+    private final Map<UUID, DraftWorker> candidatesByDirectory = new HashMap<>();
+
+    Draft(ClusterState state) {
+        this.state = state;
+        for (TaskState task : state.tasks()) {
+            tasks.add(new DraftTask(tasks.size(), task));
+        }
+        state.members().forEach(this::addWorker);
+        tasks.forEach(this::loadPlacement);
+    }
+
+    private void addWorker(Member member) {
+        DraftWorker worker = new DraftWorker(member);
+        workers.put(member.id(), worker);
+        if (member.status().acceptsTasks()) {
+            candidates.add(worker);
+            candidatesByDirectory.put(member.id().directoryId(), worker);
+        }
+        for (CopyReport copy : member.copies().values()) {
+            if (copy.partition() < tasks.size()) {
+                tasks.get(copy.partition()).addCopy(worker, copy);
+            }
+        }
+    }
+
+    private void loadPlacement(DraftTask task) {
+        Logged<Placement> placement = task.state.control().placement();
+        if (placement == null) {
+            return;
+        }
+        WorkerId owner = placement.value().owner();
+        task.setOwner(owner == null ? null : getWorker(owner));
+        for (WorkerId standby : placement.value().standbys()) {
+            task.addStandby(findSuccessor(getWorker(standby)));
+        }
+        Move move = task.state.move();
+        DraftWorker target = move == null ? null : workers.get(move.target());
+        if (move != null && target != null && task.standbys.contains(target) && target.canRun(task)) {
+            WorkerId replaced = move.replacedStandby();
+            if (replaced == null || workers.containsKey(replaced)) {
+                task.startMove(target, replaced == null ? null : getWorker(replaced));
+            }
+        }
+    }
+
+    DraftWorker getWorker(WorkerId id) {
+        return Objects.requireNonNull(workers.get(id), "a control record names a worker that is not a member");
+    }
+
+    /** Returns the process that now runs on the directory of {@code worker} if that is dead, else {@code worker}. */
+    DraftWorker findSuccessor(DraftWorker worker) {
+        return worker.getStatus().isDead()
+                ? candidatesByDirectory.getOrDefault(worker.member.id().directoryId(), worker)
+                : worker;
+    }
+
+    boolean hasMember(Member.Status status) {
+        return state.members().stream().anyMatch(member -> member.status() == status);
+    }
+
+    /** Returns the workers that take part in balancing. */
+    List<DraftWorker> listAvailable() {
+        return candidates.stream()
+                .filter(worker -> worker.getStatus() == Member.Status.AVAILABLE)
+                .toList();
+    }
+
+    /** Returns whether no worker is about to leave or return, and no owner is about to change. */
+    boolean isStable() {
+        return !hasMember(Member.Status.ABSENT)
+                && !hasMember(Member.Status.LEAVING)
+                && tasks.stream().allMatch(task -> task.getDestination() == task.owner);
+    }
+
+    Plan toPlan() {
+        List<Placement> ownerChanges = new ArrayList<>();
+        List<Placement> otherChanges = new ArrayList<>();
+        SortedMap<Integer, Move> moves = new TreeMap<>();
+        for (DraftTask task : tasks) {
+            Logged<Placement> logged = task.state.control().placement();
+            Placement current =
+                    logged == null ? new Placement(task.partition, null, List.of(), List.of()) : logged.value();
+            Placement next = new Placement(
+                    task.partition,
+                    task.owner == null ? null : task.owner.member.id(),
+                    task.standbys.stream().map(worker -> worker.member.id()).toList(),
+                    ClaimRevoker.listRevokedClaims(this, task, current));
+            if (!Objects.equals(next.owner(), current.owner())) {
+                ownerChanges.add(next);
+            } else if (!next.standbys().equals(current.standbys())
+                    || !current.revokedClaims().containsAll(next.revokedClaims())) {
+                otherChanges.add(next);
+            }
+            if (task.target != null) {
+                DraftWorker replaced = task.replacedStandby;
+                moves.put(
+                        task.partition,
+                        new Move(task.target.member.id(), replaced == null ? null : replaced.member.id()));
+            }
+        }
+        ownerChanges.addAll(otherChanges);
+        return new Plan(ownerChanges, moves);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.attest.placement.plan;
+
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A worker and the totals of what a {@link Draft} gives it. {@link DraftTask} keeps the totals up to date. */
+final class DraftWorker {
+    /** The state that a worker restores at once for optional copies. One copy is always allowed. */
+    private static final long RESTORE_BUDGET_BYTES = 512L << 20;
+
+    final Member member;
+
+    /** The tasks that it owns once all moves have completed. */
+    final Set<DraftTask> tasks = new LinkedHashSet<>();
+
+    /** The number of {@link #tasks} for each broker that leads one. */
+    final SortedMap<Integer, Integer> taskCountsByLeader = new TreeMap<>();
+
+    double load;
+    int standbyCount;
+    long restoreBytes;
+
+    DraftWorker(Member member) {
+        this.member = member;
+    }
+
+    Member.Status getStatus() {
+        return member.status();
+    }
+
+    boolean hasFailed() {
+        return getStatus().isDead() || getStatus() == Member.Status.STALLED;
+    }
+
+    @Nullable
+    CopyReport getCopy(DraftTask task) {
+        return member.copies().get(task.partition);
+    }
+
+    boolean hasPhase(DraftTask task, PhaseName phase) {
+        CopyReport copy = getCopy(task);
+        return copy != null && copy.phase() == phase;
+    }
+
+    /** Returns the changelog offset of its copy, or -1 if it has no usable state. */
+    long getOffset(DraftTask task) {
+        CopyReport copy = getCopy(task);
+        return copy == null ? -1 : copy.changelogOffset();
+    }
+
+    boolean isBlocked(DraftTask task) {
+        CopyReport copy = getCopy(task);
+        return copy != null && copy.isBlocked();
+    }
+
+    boolean canRun(DraftTask task) {
+        return getStatus().acceptsTasks() && !isBlocked(task);
+    }
+
+    boolean isCaughtUp(DraftTask task) {
+        CopyReport copy = getCopy(task);
+        return copy != null
+                && switch (copy.phase()) {
+                    case RUNNING, SUSPENDED -> true;
+                    case STANDBY -> copy.changelogLag() <= DraftTask.MAX_CAUGHT_UP_LAG;
+                    case RESTORING, ACQUIRING, HALTED, CLOSED -> false;
+                };
+    }
+
+    boolean hasRestoreBudget() {
+        return restoreBytes < RESTORE_BUDGET_BYTES;
+    }
+
+    boolean sharesZone(DraftWorker other) {
+        return !member.zone().isEmpty() && member.zone().equals(other.member.zone());
+    }
+
+    int countTasksLedBy(int leader) {
+        return taskCountsByLeader.getOrDefault(leader, 0);
+    }
+
+    /** Returns its load per thread after adding {@code addedLoad}. */
+    double getUtilization(double addedLoad) {
+        return (load + addedLoad) / member.threadCount();
+    }
+
+    /** Returns its standbys per thread after adding {@code addedCount}. */
+    double getStandbyUtilization(int addedCount) {
+        return (double) (standbyCount + addedCount) / member.threadCount();
+    }
+
+    void addTask(DraftTask task) {
+        tasks.add(task);
+        load += task.state.weight();
+        taskCountsByLeader.merge(task.state.leader(), 1, Integer::sum);
+    }
+
+    void removeTask(DraftTask task) {
+        tasks.remove(task);
+        load -= task.state.weight();
+        taskCountsByLeader.compute(
+                task.state.leader(), (leader, count) -> count == null || count == 1 ? null : count - 1);
+    }
+}

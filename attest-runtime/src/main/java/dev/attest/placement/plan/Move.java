@@ -1,0 +1,11 @@
+package dev.attest.placement.plan;
+
+import dev.attest.control.WorkerId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned move, which completes when {@code target} has caught up as a standby.
+ *
+ * @param replacedStandby the standby that {@code target} replaces, or null if it becomes the owner
+ */
+public record Move(WorkerId target, @Nullable WorkerId replacedStandby) {}
