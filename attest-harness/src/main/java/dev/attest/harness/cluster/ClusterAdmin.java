@@ -18,6 +18,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking administrative calls that also wait until their effect is visible. */
@@ -34,11 +35,7 @@ public final class ClusterAdmin {
                             List.of(new NewTopic(topic, Optional.of(partitionCount), Optional.empty()).configs(config)))
                     .all());
         } catch (TopicExistsException e) {
-            int existingCount = getResult(admin.describeTopics(List.of(topic))
-                            .topicNameValues()
-                            .get(topic))
-                    .partitions()
-                    .size();
+            int existingCount = getPartitionCount(admin, topic);
             if (existingCount != partitionCount) {
                 throw new IllegalArgumentException(
                         "topic " + topic + " exists with " + existingCount + " partitions, not " + partitionCount, e);
@@ -50,6 +47,19 @@ public final class ClusterAdmin {
         waitUntil(
                 "the leaders of topic " + topic,
                 () -> !getResult(admin.listOffsets(partitions).all()).isEmpty());
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code topic} does not exist. */
+    public static int getPartitionCount(Admin admin, String topic) {
+        try {
+            return getResult(admin.describeTopics(List.of(topic))
+                            .topicNameValues()
+                            .get(topic))
+                    .partitions()
+                    .size();
+        } catch (UnknownTopicOrPartitionException e) {
+            throw new IllegalArgumentException("topic " + topic + " does not exist", e);
+        }
     }
 
     /** Polls {@code condition}, treating a retriable Kafka error as false. */

@@ -1,0 +1,61 @@
+package dev.attest.harness.check;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+
+/** What a {@link Checker} reads. By default: all partitions from offset 0, with a window of 7 days. */
+public final class CheckSettings {
+    final Map<String, Object> clientProperties = new HashMap<>();
+    final String inputTopic;
+    final String outputTopic;
+    Duration window = Duration.ofDays(7);
+    IntPredicate partitionFilter = partition -> true;
+    BiPredicate<String, String> isPreloaded = (merchantId, paymentId) -> false;
+    Map<Integer, Long> firstOffsets = Map.of();
+    int readerCount = 1;
+
+    public CheckSettings(String bootstrapServers, String inputTopic, String outputTopic) {
+        clientProperties.put("bootstrap.servers", bootstrapServers);
+        this.inputTopic = inputTopic;
+        this.outputTopic = outputTopic;
+    }
+
+    public CheckSettings setWindow(Duration window) {
+        this.window = window;
+        return this;
+    }
+
+    public CheckSettings setPartitionFilter(IntPredicate partitionFilter) {
+        this.partitionFilter = partitionFilter;
+        return this;
+    }
+
+    /** Names the (merchant ID, payment ID) pairs that were imported without totals and stay inside the window. */
+    public CheckSettings setPreloadedIds(BiPredicate<String, String> isPreloaded) {
+        this.isPreloaded = isPreloaded;
+        return this;
+    }
+
+    /** By partition, the input offset below which records only feed the model; their results may have been deleted. */
+    public CheckSettings setFirstOffsets(Map<Integer, Long> firstOffsets) {
+        this.firstOffsets = firstOffsets;
+        return this;
+    }
+
+    /** Spreads the partitions over {@code readerCount} pairs of threads: one reads inputs, the other results. */
+    public CheckSettings setReaderCount(int readerCount) {
+        if (readerCount < 1) {
+            throw new IllegalArgumentException("readers must be at least 1, not " + readerCount);
+        }
+        this.readerCount = readerCount;
+        return this;
+    }
+
+    public CheckSettings addClientProperties(Map<String, ?> properties) {
+        clientProperties.putAll(properties);
+        return this;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.attest.harness.check;
+
+import static dev.attest.harness.check.Records.createRecord;
+import static dev.attest.harness.check.Records.formatPayment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.harness.load.IdStyle;
+import dev.attest.harness.load.PaymentSource;
+import dev.attest.harness.load.Workload;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PaymentModelTest {
+    private final PaymentModel model =
+            new PaymentModel(Duration.ofSeconds(10), (merchant, id) -> id.equals("imported"));
+
+    @Test
+    void expiresAnIdOneSecondAfterTheWindowAndDoesNotRenewIt() {
+        assertThat(applyPayment(1999, "a", 1)).isEqualTo("accepted");
+        assertThat(applyPayment(11_999, "a", 1)).isEqualTo("duplicate");
+        assertThat(applyPayment(12_000, "a", 1)).isEqualTo("accepted");
+    }
+
+    @Test
+    void stampsWithStreamTimeAndIgnoresFarFutureTimestamps() {
+        applyPayment(50_000, "a", 1);
+        applyPayment(0, "late", 1);
+        applyPayment(3_600_001, "future", 1);
+        assertThat(applyPayment(60_000, "late", 1)).isEqualTo("duplicate");
+    }
+
+    @Test
+    void forgetsAPaymentThatOverflows() {
+        applyPayment(0, "a", Long.MAX_VALUE);
+        assertThat(applyPayment(0, "b", 1)).isEqualTo("rejected");
+        assertThat(applyPayment(0, "a", 1)).isEqualTo("duplicate");
+        assertThat(applyPayment(0, "b", -1)).isEqualTo("accepted");
+    }
+
+    @Test
+    void knowsPreloadedIds() {
+        assertThat(applyPayment(0, "imported", 1)).isEqualTo("duplicate");
+    }
+
+    @Test
+    void comparesIdsAfterUnescapingAndIgnoresAByteOrderMark() {
+        applyPayment(0, "a", 1);
+        String value = "\uFEFF" + formatPayment("\\u0061", 1, "usd");
+        assertThat(model.apply(createRecord(1, 0, "m", value), 0))
+                .isEqualTo(new Result("duplicate", "a", "USD", 0, 0, 0, 1));
+    }
+
+    @Test
+    void rejectsEveryMalformedEvent() {
+        PaymentSource source =
+                new PaymentSource(Workload.DEFAULT.withMalformedShare(1).withIdStyle(IdStyle.MIXED));
+        for (int index = 0; index < 2000; index++) {
+            assertThat(applyEvent(source.createEvent(index))).isEqualTo("rejected");
+        }
+    }
+
+    @Test
+    void findsTheSameDuplicatesAsAnExactSet() {
+        PaymentSource source =
+                new PaymentSource(Workload.DEFAULT.withStormShare(0.1).withIdStyle(IdStyle.MIXED));
+        Set<String> values = new HashSet<>();
+        for (int index = 0; index < 100_000; index++) {
+            PaymentSource.Event event = source.createEvent(index);
+            boolean isNew = values.add(new String(event.value(), StandardCharsets.UTF_8));
+            assertThat(applyEvent(event)).isEqualTo(isNew ? "accepted" : "duplicate");
+        }
+        assertThat(values.size()).isBetween(87_500, 89_000);
+    }
+
+    private String applyEvent(PaymentSource.Event event) {
+        return model.apply(createRecord(0, 0, event.key(), event.value()), 0).status();
+    }
+
+    private String applyPayment(long timestampMs, String paymentId, long amountMinor) {
+        return model.apply(createRecord(0, timestampMs, "m", formatPayment(paymentId, amountMinor, "EUR")), 0)
+                .status();
+    }
+}
