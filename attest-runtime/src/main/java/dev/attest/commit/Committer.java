@@ -5,7 +5,6 @@ import dev.attest.runtime.Backoff;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.WorkerSettings;
-import dev.attest.task.WorkerListener;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -21,7 +20,7 @@ public final class Committer implements AutoCloseable {
     private final WorkerSettings settings;
     private final Scheduling scheduling;
     private final RandomGenerator random;
-    private final WorkerListener listener;
+    private final CommitListener listener;
     private final Backoff sessionBackoff = new Backoff(50, 1_000);
     private final Set<Participant> staged = new LinkedHashSet<>();
     private @Nullable Session session;
@@ -33,7 +32,7 @@ public final class Committer implements AutoCloseable {
     private long lastFailureMs;
 
     public Committer(
-            Log log, WorkerSettings settings, Scheduling scheduling, RandomGenerator random, WorkerListener listener) {
+            Log log, WorkerSettings settings, Scheduling scheduling, RandomGenerator random, CommitListener listener) {
         this.log = log;
         this.settings = settings;
         this.scheduling = scheduling;

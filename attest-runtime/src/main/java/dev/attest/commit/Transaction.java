@@ -4,7 +4,6 @@ import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
-import dev.attest.task.WorkerListener;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -57,7 +56,7 @@ final class Transaction {
 
     /** Hands each member its record and returns null, or returns the failure, whose outcome is unknown. */
     @Nullable
-    String finish(WorkerListener listener, long nowMs) {
+    String finish(CommitListener listener, long nowMs) {
         String failure = Scheduling.describeFailure(result);
         if (failure == null) {
             long[] offsets = result.join();

@@ -2,24 +2,21 @@ package dev.attest.control;
 
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import dev.attest.store.io.ByteReader;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Reads what {@link WireWriter} wrote. Malformed input gives a {@link CorruptionException} in time linear in its size. */
 public final class WireReader {
     private final String messageName;
-    private final ByteBuffer input;
+    private final ByteReader input;
 
     public WireReader(String messageName, byte[] message, int formatVersion) {
         this.messageName = messageName;
-        input = ByteBuffer.wrap(message);
-        int actualVersion = Byte.toUnsignedInt(read(input::get));
+        input = new ByteReader(message);
+        int actualVersion = input.readByte();
         if (actualVersion != formatVersion) {
             throw new UnsupportedFormatException(messageName + " has format version " + actualVersion
                     + "; this release reads version " + formatVersion);
@@ -27,7 +24,7 @@ public final class WireReader {
     }
 
     public long readLong() {
-        return read(() -> ByteUtils.readVarlong(input));
+        return input.readSignedVarLong();
     }
 
     /** Reads a non-negative {@code int}. */
@@ -41,7 +38,7 @@ public final class WireReader {
     }
 
     public UUID readUuid() {
-        return read(() -> new UUID(input.getLong(), input.getLong()));
+        return input.readUuid();
     }
 
     public WorkerId readWorker() {
@@ -49,44 +46,28 @@ public final class WireReader {
     }
 
     public byte[] readBytes() {
-        byte[] value = new byte[readBounded(input.remaining())];
-        return read(() -> {
-            input.get(value);
-            return value;
-        });
+        return input.readSizedBytes();
     }
 
     public String readString() {
-        return new String(readBytes(), StandardCharsets.UTF_8);
+        return input.readString();
     }
 
     /** Reads a list whose elements have at least one byte each. */
     public <T> List<T> readList(Supplier<T> readElement) {
-        return Stream.generate(readElement)
-                .limit(readBounded(input.remaining()))
-                .toList();
+        return Stream.generate(readElement).limit(input.readCount()).toList();
     }
 
     public void checkEnd() {
-        if (input.hasRemaining()) {
-            throw new CorruptionException(messageName + " has " + input.remaining() + " trailing bytes");
-        }
+        input.requireEnd();
     }
 
     private int readBounded(int maximum) {
         long value = readLong();
         if (value < 0 || value > maximum) {
-            throw new CorruptionException(messageName + " has value " + value + " before byte " + input.position()
+            throw new CorruptionException(messageName + " has value " + value + " before byte " + input.getPosition()
                     + "; expected 0 to " + maximum);
         }
         return (int) value;
-    }
-
-    private <T> T read(Supplier<T> readField) {
-        try {
-            return readField.get();
-        } catch (BufferUnderflowException | IllegalArgumentException e) {
-            throw new CorruptionException(messageName + " is truncated or malformed at byte " + input.position());
-        }
     }
 }

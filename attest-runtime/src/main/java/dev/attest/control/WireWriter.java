@@ -1,39 +1,34 @@
 package dev.attest.control;
 
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import dev.attest.store.io.ByteWriter;
 import java.util.Collection;
 import java.util.UUID;
 import java.util.function.Consumer;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
- * Writes a control or heartbeat message: a format version byte, then fields. Integers are zigzag varints, UUIDs are 16
- * big-endian bytes, enums are ordinals, and strings, byte arrays and lists follow their length.
+ * Writes a control or heartbeat message: a format version byte, then fields. Integers are zigzag varints, enums are
+ * ordinals, and strings, byte arrays and lists follow their length.
  */
 public final class WireWriter {
-    private final ByteArrayOutputStream output = new ByteArrayOutputStream();
-    private final ByteBuffer scratch = ByteBuffer.allocate(16);
+    private final ByteWriter output = new ByteWriter(128);
 
     public WireWriter(int formatVersion) {
-        output.write(formatVersion);
+        output.writeByte(formatVersion);
     }
 
     public WireWriter writeLong(long value) {
-        ByteUtils.writeVarlong(value, scratch);
-        return flushScratch();
+        output.writeSignedVarLong(value);
+        return this;
     }
 
+    @SuppressWarnings("EnumOrdinal") // Format fixtures pin the order of the constants.
     public WireWriter writeEnum(Enum<?> value) {
-        @SuppressWarnings("EnumOrdinal") // Format fixtures pin the order of the constants.
-        int ordinal = value.ordinal();
-        return writeLong(ordinal);
+        return writeLong(value.ordinal());
     }
 
     public WireWriter writeUuid(UUID value) {
-        scratch.putLong(value.getMostSignificantBits()).putLong(value.getLeastSignificantBits());
-        return flushScratch();
+        output.writeUuid(value);
+        return this;
     }
 
     public WireWriter writeWorker(WorkerId value) {
@@ -41,28 +36,22 @@ public final class WireWriter {
     }
 
     public WireWriter writeBytes(byte[] value) {
-        writeLong(value.length);
-        output.writeBytes(value);
+        output.writeSizedBytes(value);
         return this;
     }
 
     public WireWriter writeString(String value) {
-        return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        output.writeString(value);
+        return this;
     }
 
     public <T> WireWriter writeList(Collection<T> values, Consumer<T> writeElement) {
-        writeLong(values.size());
+        output.writeVarLong(values.size());
         values.forEach(writeElement);
         return this;
     }
 
     public byte[] toByteArray() {
         return output.toByteArray();
-    }
-
-    private WireWriter flushScratch() {
-        output.write(scratch.array(), 0, scratch.position());
-        scratch.clear();
-        return this;
     }
 }

@@ -1,10 +1,10 @@
 package dev.attest.task;
 
+import dev.attest.commit.CommitListener;
 import dev.attest.store.TaskStore;
-import java.util.UUID;
 
 /** Receives a worker's events, on the thread that caused them. Implementations return quickly. */
-public interface WorkerListener {
+public interface WorkerListener extends CommitListener {
     default void onTransition(int partition, PhaseName from, PhaseName to) {}
 
     /** Called when an acquisition ends in a verdict, or a copy halts. */
@@ -15,8 +15,4 @@ public interface WorkerListener {
 
     /** Called when a copy discards its files to rebuild. */
     default void onWipe(int partition, String reason) {}
-
-    default void onCommit(long latencyMs, int taskCount, int outputCount) {}
-
-    default void onSessionEnd(UUID sessionId, String reason) {}
 }

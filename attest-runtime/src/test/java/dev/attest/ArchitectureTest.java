@@ -1,0 +1,70 @@
+package dev.attest;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import dev.attest.store.CommittedRecord;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** The structural rules that the promises and the simulation depend on. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.attest");
+
+    @Test
+    void onlyTheCommitterAndTheChangelogReaderConstructCommittedRecords() {
+        noClasses()
+                .that()
+                .doNotHaveFullyQualifiedName("dev.attest.commit.Transaction")
+                .and()
+                .doNotHaveFullyQualifiedName("dev.attest.changelog.CommitReader")
+                .should()
+                .callConstructorWhere(describe(
+                        "the target is CommittedRecord",
+                        call -> call.getTargetOwner().isEquivalentTo(CommittedRecord.class)))
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheKafkaLogCallsKafkaClients() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.attest.log.kafka..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("org\\.apache\\.kafka\\.clients\\..*\\.(Kafka)?(Admin|AdminClient|Consumer|Producer)")
+                .check(CLASSES);
+    }
+
+    @Test
+    void stateMachinesTakeTimeAndRandomnessFromOutside() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "..changelog..",
+                        "..commit..",
+                        "..control..",
+                        "..execution..",
+                        "..ownership..",
+                        "..placement..",
+                        "..task..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(UUID.class, "randomUUID")
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("dev.attest.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+}

@@ -1,0 +1,81 @@
+package dev.attest.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.store.CorruptionException;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.UnsupportedFormatException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ControlCodecTest {
+    private static final WorkerId WORKER = new WorkerId(new UUID(1, 2), new UUID(3, 4));
+    private static final List<ControlRecord> RECORDS = List.of(
+            new ControlRecord.Claim(7, new UUID(5, 6), new UUID(7, 8), WORKER, 300),
+            new ControlRecord.Placement(2047, WORKER, List.of(WORKER), List.of(5L, 1L << 40)),
+            new ControlRecord.Placement(0, null, List.of(), List.of()),
+            new ControlRecord.Halt(3, "the disk is ahead of the log"),
+            new ControlRecord.Beacon(new byte[] {1, 2, 3}),
+            new ControlRecord.Identity(
+                    "cluster",
+                    new TreeMap<>(Map.of("payments", new ControlRecord.PinnedTopic(new UUID(9, 10), 16))),
+                    new TreeMap<>(Map.of(
+                            "seen", StoreDefinition.Kind.WINDOWED_SET, "totals", StoreDefinition.Kind.KEY_VALUE))));
+
+    /** The fixture has one line for each of {@link #RECORDS}: its key, and its value in hexadecimal. */
+    @Test
+    void formatVersion1OpensAndIsStillWritten() throws IOException {
+        List<String> lines = Files.readAllLines(Path.of("src/test/resources/control-records-v1.txt"));
+        assertThat(RECORDS.stream().map(ControlCodecTest::formatRecord)).containsExactlyElementsOf(lines);
+        assertThat(lines.stream()
+                        .map(line -> ControlCodec.decodeValue(HexFormat.of().parseHex(line.split(" ", -1)[1])))
+                        .toList())
+                .usingRecursiveComparison()
+                .isEqualTo(RECORDS);
+    }
+
+    @Test
+    void newerFormatIsNamed() {
+        byte[] value = ControlCodec.encodeValue(RECORDS.get(0));
+        value[0] = 2;
+        assertThatThrownBy(() -> ControlCodec.decodeValue(value))
+                .isInstanceOf(UnsupportedFormatException.class)
+                .hasMessageContaining("format version 2");
+    }
+
+    @Test
+    void damagedValuesGiveACleanError() {
+        SplittableRandom random = new SplittableRandom(1);
+        int errorCount = 0;
+        for (int round = 0; round < 100_000; round++) {
+            byte[] original = ControlCodec.encodeValue(RECORDS.get(random.nextInt(RECORDS.size())));
+            byte[] value =
+                    random.nextBoolean() ? original : Arrays.copyOf(original, 1 + random.nextInt(original.length + 8));
+            for (int count = random.nextInt(4); count > 0; count--) {
+                value[random.nextInt(value.length)] = (byte) (random.nextBoolean() ? 0xff : random.nextInt());
+            }
+            try {
+                ControlCodec.decodeValue(value);
+            } catch (CorruptionException | UnsupportedFormatException e) {
+                errorCount++;
+            }
+        }
+        assertThat(errorCount).isBetween(50_000, 95_000);
+    }
+
+    private static String formatRecord(ControlRecord record) {
+        return new String(ControlCodec.encodeKey(record), StandardCharsets.UTF_8) + " "
+                + HexFormat.of().formatHex(ControlCodec.encodeValue(record));
+    }
+}
