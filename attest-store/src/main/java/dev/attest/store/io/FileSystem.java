@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Write-once files. Nothing survives a power loss until the sync method that names it has returned. Thread-safe. */
@@ -33,6 +34,16 @@ public interface FileSystem {
     /** Locks {@code lockFile} until the result is closed or the process ends. Returns null if it is already locked. */
     @Nullable
     Closeable tryLock(Path lockFile) throws IOException;
+
+    /**
+     * Calls {@code read} once for each index below {@code readCount}, possibly on several threads at once. Returns, or
+     * throws what a call threw, after the last call has ended.
+     */
+    default void runReads(int readCount, IntConsumer read) {
+        for (int index = 0; index < readCount; index++) {
+            read.accept(index);
+        }
+    }
 
     /** An append-only file, used by one thread at a time. */
     interface WritableFile extends Closeable {

@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class LocalFileSystem implements FileSystem {
     /** Closing any descriptor of a file releases the process's lock on it, so a locked file is never opened again. */
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+    /** Threads start on demand and end after a minute without work. */
+    private static final Executor READ_THREADS = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "attest-read");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    @Override
+    public void runReads(int readCount, IntConsumer read) {
+        ParallelReads.runReads(readCount, read, READ_THREADS, System::nanoTime);
+    }
 
     @Override
     public void createDirectories(Path directory) throws IOException {

@@ -4,6 +4,7 @@ package dev.attest.store.table;
 public final class MemoryAccount implements AutoCloseable {
     private final MemoryPool pool;
     private long usedBytes;
+    private long elasticDemandBytes;
     private boolean isClosed;
 
     MemoryAccount(MemoryPool pool) {
@@ -31,6 +32,19 @@ public final class MemoryAccount implements AutoCloseable {
         reserve(-byteCount);
     }
 
+    /** Changes the memory that the caller could use, of which it holds at most {@link #getElasticShare}. */
+    public synchronized void addElasticDemand(long byteCount) {
+        if (!isClosed) {
+            elasticDemandBytes += byteCount;
+            pool.addElasticDemand(byteCount);
+        }
+    }
+
+    /** Returns the pool's unreserved memory divided by the elastic demand of all accounts. It can exceed 1. */
+    public double getElasticShare() {
+        return pool.getElasticShare();
+    }
+
     /** Returns whether the pool is above its limit and this account above its fair share. */
     public synchronized boolean shouldShrink() {
         return pool.getUsedBytes() > pool.getLimitBytes() && usedBytes > pool.getFairShareBytes();
@@ -40,6 +54,7 @@ public final class MemoryAccount implements AutoCloseable {
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
+            pool.addElasticDemand(-elasticDemandBytes);
             pool.closeAccount(usedBytes);
         }
     }

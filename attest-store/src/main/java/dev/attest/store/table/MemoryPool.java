@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryPool {
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong elasticDemandBytes = new AtomicLong();
     private final AtomicInteger accountCount = new AtomicInteger();
 
     public MemoryPool(long limitBytes) {
@@ -33,6 +34,14 @@ public final class MemoryPool {
 
     long addBytes(long byteCount) {
         return usedBytes.addAndGet(byteCount);
+    }
+
+    void addElasticDemand(long byteCount) {
+        elasticDemandBytes.addAndGet(byteCount);
+    }
+
+    double getElasticShare() {
+        return (double) Math.max(0, limitBytes - usedBytes.get()) / Math.max(1, elasticDemandBytes.get());
     }
 
     void closeAccount(long byteCount) {

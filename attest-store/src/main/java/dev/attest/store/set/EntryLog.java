@@ -1,0 +1,122 @@
+package dev.attest.store.set;
+
+import dev.attest.store.io.Bytes;
+import java.util.Arrays;
+
+/**
+ * Entries on the heap in insertion order, each identified by its byte offset. Any thread may read a log that is no longer
+ * appended to.
+ *
+ * <pre>
+ * entry: stamp &lt;&lt; 16 | shape (8 bytes), key code (4), packed member
+ * </pre>
+ */
+final class EntryLog {
+    private static final int HEADER_BYTES = 12;
+
+    private final PairHasher hasher;
+    private final KeyDictionary keys = new KeyDictionary();
+    private byte[] array;
+    private int length;
+    private int entryCount;
+    private long digest;
+    private long minStamp = SetState.MAX_STAMP;
+    private long maxStamp = SetState.NO_STAMP;
+
+    EntryLog(PairHasher hasher, int expectedBytes) {
+        this.hasher = hasher;
+        array = new byte[expectedBytes];
+    }
+
+    /** Appends an entry and returns its offset. */
+    int appendEntry(long hash, long stamp, int keyCode, int shape, byte[] member, int memberOffset) {
+        int offset = length;
+        length = Math.addExact(offset, HEADER_BYTES + Members.getLength(shape));
+        if (length > array.length) {
+            array = Arrays.copyOf(array, Math.max(length, array.length + array.length / 2 + 256));
+        }
+        Bytes.putLong(array, offset, stamp << 16 | shape);
+        Bytes.putInt(array, offset + 8, keyCode);
+        Members.copy(shape, member, memberOffset, array, offset + HEADER_BYTES);
+        entryCount++;
+        digest += PairHasher.getDigestTerm(hash, stamp);
+        minStamp = Math.min(minStamp, stamp);
+        maxStamp = Math.max(maxStamp, stamp);
+        return offset;
+    }
+
+    PairHasher getHasher() {
+        return hasher;
+    }
+
+    KeyDictionary getKeys() {
+        return keys;
+    }
+
+    byte[] getArray() {
+        return array;
+    }
+
+    /** Returns the offset after the last entry. */
+    int getLength() {
+        return length;
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    Tally getTally() {
+        return new Tally(entryCount, digest);
+    }
+
+    long getMinStamp() {
+        return minStamp;
+    }
+
+    long getMaxStamp() {
+        return maxStamp;
+    }
+
+    long getHeapBytes() {
+        return array.length + keys.getHeapBytes();
+    }
+
+    long getStamp(int offset) {
+        return Bytes.getLong(array, offset) >>> 16;
+    }
+
+    int getShape(int offset) {
+        return (int) Bytes.getLong(array, offset) & 0xFFFF;
+    }
+
+    int getKeyCode(int offset) {
+        return Bytes.getInt(array, offset + 8);
+    }
+
+    static int getMemberOffset(int offset) {
+        return offset + HEADER_BYTES;
+    }
+
+    int getNextOffset(int offset) {
+        return offset + HEADER_BYTES + Members.getLength(getShape(offset));
+    }
+
+    long computeHash(int offset) {
+        return hasher.hashPair(keys.getHash(getKeyCode(offset)), getShape(offset), array, offset + HEADER_BYTES);
+    }
+
+    boolean isSamePair(int offset, int otherOffset) {
+        int shape = getShape(offset);
+        return shape == getShape(otherOffset)
+                && getKeyCode(offset) == getKeyCode(otherOffset)
+                && Members.areEqual(
+                        Members.getLength(shape), array, offset + HEADER_BYTES, array, otherOffset + HEADER_BYTES);
+    }
+
+    boolean isPair(int offset, PairBatch pairs, int index) {
+        byte[] key = pairs.getKey(index);
+        return pairs.isMember(index, getShape(offset), array, offset + HEADER_BYTES)
+                && keys.isKey(getKeyCode(offset), key, 0, key.length);
+    }
+}

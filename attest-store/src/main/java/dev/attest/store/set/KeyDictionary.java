@@ -1,0 +1,110 @@
+package dev.attest.store.set;
+
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import java.util.Arrays;
+
+/** Assigns codes 0, 1, 2 and so on to distinct keys. */
+final class KeyDictionary {
+    static final int ABSENT = -1;
+
+    private final ByteWriter keys = new ByteWriter(0);
+    private int[] offsets = new int[3];
+    private long[] hashes = new long[2];
+    /** Open addressing, at most half full; each slot is a code plus 1, or 0. */
+    private int[] slots = new int[4];
+
+    private int keyCount;
+
+    int getKeyCount() {
+        return keyCount;
+    }
+
+    /** Returns all keys, concatenated. */
+    byte[] getArray() {
+        return keys.getArray();
+    }
+
+    int getKeyBytes() {
+        return keys.getLength();
+    }
+
+    int getOffset(int code) {
+        return offsets[code];
+    }
+
+    int getLength(int code) {
+        return offsets[code + 1] - offsets[code];
+    }
+
+    long getHash(int code) {
+        return hashes[code];
+    }
+
+    long getHeapBytes() {
+        return keys.getArray().length + 20L * hashes.length;
+    }
+
+    boolean isKey(int code, byte[] array, int offset, int length) {
+        return Arrays.equals(keys.getArray(), offsets[code], offsets[code + 1], array, offset, offset + length);
+    }
+
+    /** Returns the code of the key, or {@link #ABSENT}. */
+    int findCode(long keyHash, byte[] array, int offset, int length) {
+        int mask = slots.length - 1;
+        for (int slot = (int) keyHash & mask; ; slot = (slot + 1) & mask) {
+            int code = slots[slot] - 1;
+            if (code == ABSENT || (hashes[code] == keyHash && isKey(code, array, offset, length))) {
+                return code;
+            }
+        }
+    }
+
+    int findOrAddKey(long keyHash, byte[] array, int offset, int length) {
+        int code = findCode(keyHash, array, offset, length);
+        return code != ABSENT ? code : addKey(keyHash, array, offset, length);
+    }
+
+    /** Adds a key that is absent. */
+    int addKey(long keyHash, byte[] array, int offset, int length) {
+        if (keyCount == hashes.length) {
+            growArrays();
+        }
+        keys.writeBytes(array, offset, length);
+        hashes[keyCount] = keyHash;
+        offsets[keyCount + 1] = keys.getLength();
+        insertCode(keyCount);
+        return keyCount++;
+    }
+
+    /** Writes the length and the bytes of one key. */
+    void writeKey(int code, ByteWriter output) {
+        output.writeVarLong(getLength(code));
+        output.writeBytes(keys.getArray(), offsets[code], getLength(code));
+    }
+
+    /** Reads what {@link #writeKey} wrote and returns the key's code in this dictionary. */
+    int readKey(ByteReader input, PairHasher hasher) {
+        int length = input.readVarIntAtMost(Members.MAX_PAIR_BYTES);
+        int offset = input.skip(length);
+        return findOrAddKey(hasher.hashKey(input.getArray(), offset, length), input.getArray(), offset, length);
+    }
+
+    private void growArrays() {
+        hashes = Arrays.copyOf(hashes, 2 * keyCount);
+        offsets = Arrays.copyOf(offsets, 2 * keyCount + 1);
+        slots = new int[4 * keyCount];
+        for (int code = 0; code < keyCount; code++) {
+            insertCode(code);
+        }
+    }
+
+    private void insertCode(int code) {
+        int mask = slots.length - 1;
+        int slot = (int) hashes[code] & mask;
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots[slot] = code + 1;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.attest.store.set;
+
+import dev.attest.store.io.Bytes;
+import java.util.Arrays;
+
+/**
+ * Packs members losslessly. A packed member is a <em>shape</em>, {@code length << 2 | kind}, and {@code length} bytes.
+ * Every member has exactly one packed form, so members are equal if and only if their packed forms are.
+ */
+final class Members {
+    /** The limit on the length of a key plus the length of its member, so that an entry fits in one block. */
+    static final int MAX_PAIR_BYTES = 4000;
+
+    static final int KIND_BITS = 2;
+    static final int KIND_MASK = 3;
+    static final int RAW = 0;
+    static final int UUID_BYTES = 16;
+    private static final int LOWER_CASE_UUID = 1;
+    private static final int UPPER_CASE_UUID = 2;
+    private static final int UUID_TEXT_BYTES = 36;
+    private static final long ONES = 0x0101010101010101L;
+
+    private Members() {}
+
+    static int getShape(int kind, int length) {
+        return length << KIND_BITS | kind;
+    }
+
+    static int getKind(int shape) {
+        return shape & KIND_MASK;
+    }
+
+    static int getLength(int shape) {
+        return shape >>> KIND_BITS;
+    }
+
+    /** Writes at most {@code member.length} bytes at {@code offset} and returns the shape. */
+    static int pack(byte[] member, byte[] target, int offset) {
+        int kind = member.length == UUID_TEXT_BYTES ? packUuid(member, target, offset) : RAW;
+        if (kind != RAW) {
+            return getShape(kind, UUID_BYTES);
+        }
+        System.arraycopy(member, 0, target, offset, member.length);
+        return getShape(RAW, member.length);
+    }
+
+    static void copy(int shape, byte[] source, int sourceOffset, byte[] target, int targetOffset) {
+        if (getLength(shape) == UUID_BYTES) {
+            Bytes.putLong(target, targetOffset, Bytes.getLong(source, sourceOffset));
+            Bytes.putLong(target, targetOffset + 8, Bytes.getLong(source, sourceOffset + 8));
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, getLength(shape));
+        }
+    }
+
+    static boolean areEqual(int length, byte[] left, int leftOffset, byte[] right, int rightOffset) {
+        return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+    }
+
+    /** Converts 8 digits at a time, and accepts the text only if formatting the digits gives the same bytes. */
+    private static int packUuid(byte[] text, byte[] target, int offset) {
+        if (text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-') {
+            return RAW;
+        }
+        long text0 = Bytes.getLong(text, 0);
+        long text1 = Integer.toUnsignedLong(Bytes.getInt(text, 9)) | (long) Bytes.getInt(text, 14) << 32;
+        long text2 = Integer.toUnsignedLong(Bytes.getInt(text, 19)) | (long) Bytes.getInt(text, 24) << 32;
+        long text3 = Bytes.getLong(text, 28);
+        Bytes.putLong(target, offset, parseDigits(text0) | parseDigits(text1) << 4);
+        Bytes.putLong(target, offset + 8, parseDigits(text2) | parseDigits(text3) << 4);
+        if (isHex(text0, 'a') && isHex(text1, 'a') && isHex(text2, 'a') && isHex(text3, 'a')) {
+            return LOWER_CASE_UUID;
+        }
+        if (isHex(text0, 'A') && isHex(text1, 'A') && isHex(text2, 'A') && isHex(text3, 'A')) {
+            return UPPER_CASE_UUID;
+        }
+        return RAW;
+    }
+
+    private static long parseDigits(long text) {
+        return ((text & 15 * ONES) + 9 * (text >>> 6 & ONES)) & 15 * ONES;
+    }
+
+    private static boolean isHex(long text, char firstLetter) {
+        long digits = parseDigits(text);
+        long letters = (digits + 6 * ONES) >>> 4 & ONES;
+        return digits + '0' * ONES + letters * (firstLetter - '0' - 10) == text;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.attest.store.set;
+
+import dev.attest.store.StoreOptions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Chooses runs to merge. A run belongs to the <em>generation</em>, an eighth of the window, of its highest stamp. An older
+ * generation becomes one run, with one filter, and is deleted when that stamp expires. The newest generation is merged by
+ * size tiers, so the number of runs stays logarithmic however many entries share one stream time.
+ *
+ * @param maxEntryCount bounds the filter that a merge builds in memory
+ */
+record MergePolicy(int fanIn, long maxEntryCount) {
+    private static final int GENERATIONS_PER_WINDOW = 8;
+    private static final int MAX_INPUT_COUNT = 32;
+    /** Runs below this size merge across generations, which saves files; those merges drop the expired entries. */
+    private static final int SMALL_RUN_ENTRY_COUNT = 4096;
+    /** A run of an older generation is rewritten only to absorb at least this fraction of its size. */
+    private static final int MAX_SIZE_RATIO = 64;
+
+    static MergePolicy forOptions(StoreOptions options) {
+        return new MergePolicy(
+                Math.min(MAX_INPUT_COUNT, options.mergeFanIn()),
+                Math.max(2 * SMALL_RUN_ENTRY_COUNT, Math.min(1 << 28, options.memoryBudgetBytes() / 32)));
+    }
+
+    /**
+     * Returns at least two runs, or none.
+     *
+     * @param isComplete false during a rebuild, which has no lookups to speed up and so merges as little as possible
+     */
+    List<Run> selectRuns(List<Run> runs, long windowSeconds, boolean isComplete) {
+        long generationSeconds = windowSeconds / GENERATIONS_PER_WINDOW + 1;
+        TreeMap<Long, List<Run>> generations = new TreeMap<>();
+        List<Run> smallRuns = new ArrayList<>();
+        for (Run run : runs.stream()
+                .sorted(Comparator.comparingLong(Run::getEntryCount))
+                .toList()) {
+            generations
+                    .computeIfAbsent(run.getLayout().maxStamp() / generationSeconds, unused -> new ArrayList<>())
+                    .add(run);
+            if (run.getEntryCount() < SMALL_RUN_ENTRY_COUNT) {
+                smallRuns.add(run);
+            }
+        }
+        int minInputCount = isComplete ? fanIn : MAX_INPUT_COUNT;
+        for (Map.Entry<Long, List<Run>> generation : generations.entrySet()) {
+            List<Run> inputs = generation.getKey().equals(generations.lastKey())
+                    ? selectTier(generation.getValue(), minInputCount)
+                    : selectGeneration(generation.getValue());
+            if (!inputs.isEmpty()) {
+                return inputs;
+            }
+        }
+        return smallRuns.size() >= minInputCount ? takeSmallest(smallRuns) : List.of();
+    }
+
+    /** Returns the smallest group of at least {@code minInputCount} runs whose sizes are within a factor of fanIn / 2. */
+    private List<Run> selectTier(List<Run> ascending, int minInputCount) {
+        for (int start = 0, end = 0; start < ascending.size(); start++) {
+            long limit = ascending.get(start).getEntryCount() * Math.max(2, fanIn * 3 / 4);
+            while (end < ascending.size() && ascending.get(end).getEntryCount() <= limit) {
+                end++;
+            }
+            if (end - start >= minInputCount) {
+                // Smaller runs cost little to include, and would otherwise remain after the rate has risen.
+                return takeSmallest(ascending.subList(0, end));
+            }
+        }
+        return List.of();
+    }
+
+    private List<Run> selectGeneration(List<Run> ascending) {
+        int end = 0;
+        long entryCount = 0;
+        for (int index = 0; index < ascending.size(); index++) {
+            long size = ascending.get(index).getEntryCount();
+            if (size < SMALL_RUN_ENTRY_COUNT || size <= entryCount * MAX_SIZE_RATIO) {
+                end = index + 1;
+            }
+            entryCount += size;
+        }
+        return takeSmallest(ascending.subList(0, end));
+    }
+
+    private List<Run> takeSmallest(List<Run> ascending) {
+        int end = 0;
+        for (long entryCount = 0; end < Math.min(MAX_INPUT_COUNT, ascending.size()); end++) {
+            entryCount += ascending.get(end).getEntryCount();
+            if (entryCount > maxEntryCount) {
+                break;
+            }
+        }
+        return end < 2 ? List.of() : List.copyOf(ascending.subList(0, end));
+    }
+}

@@ -1,0 +1,122 @@
+package dev.attest.store.set;
+
+import java.util.Arrays;
+
+/** Pairs to look up, packed and hashed once, with the newest stamp found so far for each. */
+final class PairBatch {
+    private final PairHasher hasher;
+    private byte[][] keys;
+    private byte[][] members;
+    private long[] keyHashes;
+    private long[] hashes;
+    private long[] stamps;
+    private int[] shapes;
+    private int[] offsets;
+    private byte[] packedMembers;
+    private int packedLength;
+    private int size;
+
+    PairBatch(PairHasher hasher, int capacity) {
+        this.hasher = hasher;
+        keys = new byte[capacity][];
+        members = new byte[capacity][];
+        keyHashes = new long[capacity];
+        hashes = new long[capacity];
+        stamps = new long[capacity];
+        shapes = new int[capacity];
+        offsets = new int[capacity];
+        packedMembers = new byte[capacity * Members.UUID_BYTES + 32];
+    }
+
+    /** Throws {@link IllegalArgumentException} if the pair is longer than {@link Members#MAX_PAIR_BYTES}. */
+    void addPair(byte[] key, byte[] member) {
+        if (isTooLong(key, member)) {
+            throw new IllegalArgumentException("a windowed set holds at most %d bytes of key and member, not %d + %d"
+                    .formatted(Members.MAX_PAIR_BYTES, key.length, member.length));
+        }
+        if (size == hashes.length) {
+            growArrays();
+        }
+        if (packedLength + member.length > packedMembers.length) {
+            packedMembers = Arrays.copyOf(packedMembers, 2 * (packedLength + member.length));
+        }
+        int shape = Members.pack(member, packedMembers, packedLength);
+        long keyHash = hasher.hashKey(key, 0, key.length);
+        keys[size] = key;
+        members[size] = member;
+        keyHashes[size] = keyHash;
+        hashes[size] = hasher.hashPair(keyHash, shape, packedMembers, packedLength);
+        shapes[size] = shape;
+        offsets[size++] = packedLength;
+        packedLength += Members.getLength(shape);
+    }
+
+    static boolean isTooLong(byte[] key, byte[] member) {
+        return (long) key.length + member.length > Members.MAX_PAIR_BYTES;
+    }
+
+    void clear() {
+        size = 0;
+        packedLength = 0;
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    boolean isPair(int index, byte[] key, byte[] member) {
+        return Arrays.equals(members[index], member) && Arrays.equals(keys[index], key);
+    }
+
+    boolean isMember(int index, int shape, byte[] array, int offset) {
+        return shape == shapes[index]
+                && Members.areEqual(Members.getLength(shape), packedMembers, offsets[index], array, offset);
+    }
+
+    byte[] getKey(int index) {
+        return keys[index];
+    }
+
+    long getKeyHash(int index) {
+        return keyHashes[index];
+    }
+
+    long[] getHashes() {
+        return hashes;
+    }
+
+    int getShape(int index) {
+        return shapes[index];
+    }
+
+    byte[] getPackedMembers() {
+        return packedMembers;
+    }
+
+    int getMemberOffset(int index) {
+        return offsets[index];
+    }
+
+    long getStamp(int index) {
+        return stamps[index];
+    }
+
+    void resetStamps(int from, int to) {
+        Arrays.fill(stamps, from, to, SetState.NO_STAMP);
+    }
+
+    void raiseStamp(int index, long stamp) {
+        stamps[index] = Math.max(stamps[index], stamp);
+    }
+
+    private void growArrays() {
+        int capacity = 2 * size + 1;
+        keys = Arrays.copyOf(keys, capacity);
+        members = Arrays.copyOf(members, capacity);
+        keyHashes = Arrays.copyOf(keyHashes, capacity);
+        hashes = Arrays.copyOf(hashes, capacity);
+        stamps = Arrays.copyOf(stamps, capacity);
+        shapes = Arrays.copyOf(shapes, capacity);
+        offsets = Arrays.copyOf(offsets, capacity);
+    }
+}

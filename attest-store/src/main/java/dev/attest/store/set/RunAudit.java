@@ -1,0 +1,24 @@
+package dev.attest.store.set;
+
+import dev.attest.store.CorruptionException;
+
+/** Checks that a run holds the entries that its digest names, and that a lookup can reach each of them. */
+final class RunAudit {
+    private RunAudit() {}
+
+    static void verifyRun(Run run, PairHasher hasher) {
+        RunLayout layout = run.getLayout();
+        BloomFilter filter = BloomFilter.readFrom(run.getFile(), layout, BloomFilter.WORDS_PER_LINE);
+        int[] prefixes = run.loadIndex();
+        RunCursor entry = new RunCursor(run, hasher);
+        for (int previousBlock = -1; entry.advance(); previousBlock = entry.getBlockIndex()) {
+            int block = entry.getBlockIndex();
+            if ((block != previousBlock && prefixes[block] != PairHasher.getPrefix(entry.hash))
+                    || filter.testAllWords(entry.hash) == 0
+                    || entry.stamp > layout.maxStamp()) {
+                throw new CorruptionException("an entry in block %d of %s contradicts the index, filter or maxStamp"
+                        .formatted(block, run.getFile().getReference().getFileName()));
+            }
+        }
+    }
+}

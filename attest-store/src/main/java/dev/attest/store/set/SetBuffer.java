@@ -1,0 +1,153 @@
+package dev.attest.store.set;
+
+import dev.attest.store.WindowedSetBuffer;
+import dev.attest.store.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The uncommitted layers of a windowed set, and the batch of announced lookups. */
+final class SetBuffer implements WindowedSetBuffer {
+    /** Bounds the memory of hints that no lookup follows. */
+    private static final int MAX_BATCH_SIZE = 1 << 16;
+    /** Bounds the memory of one probe, and the work that a commit in the middle of a batch discards. */
+    private static final int MAX_PROBE_SIZE = 4096;
+
+    private final SetTable table;
+    private final PairHasher hasher;
+    private final long windowSeconds;
+    private final PairBatch unannounced;
+    private Memtable openLayer;
+    private @Nullable Memtable sealedLayer;
+    /** The state after the sealed layer, or else the committed state. */
+    private SetState state;
+
+    private PairBatch announced;
+    /** The index after the last announced pair that was looked up. */
+    private int cursor;
+    /** Up to this index, announced pairs have their newest stamp below the open layer. */
+    private int probedCount;
+
+    private boolean hasLookups;
+
+    SetBuffer(SetTable table, PairHasher hasher, SetState state, long windowSeconds) {
+        this.table = table;
+        this.hasher = hasher;
+        this.state = state;
+        this.windowSeconds = windowSeconds;
+        unannounced = new PairBatch(hasher, 1);
+        announced = new PairBatch(hasher, 0);
+        openLayer = new Memtable(hasher, 0);
+    }
+
+    @Override
+    public void prefetch(byte[] key, byte[] member) {
+        if (hasLookups || announced.getSize() == MAX_BATCH_SIZE) {
+            startBatch(announced.getSize());
+        }
+        if (!PairBatch.isTooLong(key, member)) {
+            announced.addPair(key, member);
+        }
+    }
+
+    @Override
+    public boolean contains(byte[] key, byte[] member, long streamTimeSeconds) {
+        hasLookups = true;
+        PairBatch pairs = announced;
+        int index = findAnnouncedPair(key, member);
+        if (index < 0) {
+            pairs = unannounced;
+            index = 0;
+            probePairs(unannounced, 0, 1);
+        } else {
+            cursor = index + 1;
+            if (index >= probedCount) {
+                probedCount = Math.min(announced.getSize(), index + MAX_PROBE_SIZE);
+                probePairs(announced, index, probedCount);
+            }
+        }
+        long minStamp = state.getMinLiveStamp(streamTimeSeconds, windowSeconds);
+        return pairs.getStamp(index) >= minStamp || openLayer.findStamp(pairs, index) >= minStamp;
+    }
+
+    @Override
+    public void add(byte[] key, byte[] member, long stampSeconds) {
+        if (stampSeconds < 0 || stampSeconds > SetState.MAX_STAMP) {
+            throw new IllegalArgumentException(
+                    "stampSeconds must be from 0 to " + SetState.MAX_STAMP + ", not " + stampSeconds);
+        }
+        if (cursor > 0 && announced.isPair(cursor - 1, key, member)) {
+            openLayer.addPair(announced, cursor - 1, stampSeconds);
+        } else {
+            loadUnannouncedPair(key, member);
+            openLayer.addPair(unannounced, 0, stampSeconds);
+        }
+    }
+
+    long getOpenBytes() {
+        return openLayer.getHeapBytes();
+    }
+
+    void discardOpenLayer() {
+        openLayer = new Memtable(hasher, 0);
+    }
+
+    /** Writes the section of the open layer and returns the state after it. */
+    SetState sealLayer(long streamTimeMs, ByteWriter section) {
+        EntryLog entries = openLayer.getLog();
+        state = new SetState(
+                state.inserted().plus(entries.getTally()),
+                state.getMinLiveStamp(streamTimeMs / 1000, windowSeconds),
+                windowSeconds);
+        SectionCodec.writeSection(state, entries, section);
+        sealedLayer = openLayer;
+        openLayer = new Memtable(hasher, 0);
+        // The stamps of the batch lack the entries that just left the open layer.
+        probedCount = 0;
+        if (cursor == announced.getSize()) {
+            startBatch(0);
+        }
+        return state;
+    }
+
+    /** Called after the sealed layer's section was applied to the table. */
+    void dropSealedLayer() {
+        sealedLayer = null;
+    }
+
+    /** Returns the index of the pair in the rest of the batch, or else -1 with the pair in {@link #unannounced}. */
+    private int findAnnouncedPair(byte[] key, byte[] member) {
+        if (cursor < announced.getSize() && announced.isPair(cursor, key, member)) {
+            return cursor;
+        }
+        loadUnannouncedPair(key, member);
+        long hash = unannounced.getHashes()[0];
+        long[] hashes = announced.getHashes();
+        for (int index = cursor + 1; index < Math.min(announced.getSize(), cursor + MAX_PROBE_SIZE); index++) {
+            if (hashes[index] == hash && announced.isPair(index, key, member)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private void loadUnannouncedPair(byte[] key, byte[] member) {
+        if (unannounced.getSize() == 0 || !unannounced.isPair(0, key, member)) {
+            unannounced.clear();
+            unannounced.addPair(key, member);
+        }
+    }
+
+    private void probePairs(PairBatch pairs, int from, int to) {
+        table.findStamps(pairs, from, to);
+        if (sealedLayer != null) {
+            sealedLayer.findStamps(pairs, from, to);
+        }
+    }
+
+    /** Allocates new arrays: storing references in young arrays is cheaper, and an idle task keeps nothing. */
+    private void startBatch(int capacity) {
+        announced = new PairBatch(hasher, capacity);
+        cursor = 0;
+        probedCount = 0;
+        hasLookups = false;
+    }
+}

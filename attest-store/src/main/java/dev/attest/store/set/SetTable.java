@@ -1,0 +1,210 @@
+package dev.attest.store.set;
+
+import dev.attest.store.CorruptionException;
+import dev.attest.store.RebuildStart;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.WindowedSetReader;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.FileSystem;
+import dev.attest.store.table.TableCommit;
+import dev.attest.store.table.TableContext;
+import dev.attest.store.table.TableJob;
+import dev.attest.store.table.TableSummary;
+import dev.attest.store.table.WindowedSetTable;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One windowed set of a task: the runs, the memtables above them, and the buffer above those. */
+final class SetTable implements WindowedSetTable {
+    private final String subject;
+    private final PairHasher hasher;
+    private final FileSystem fileSystem;
+    private final MergePolicy mergePolicy;
+    private final RunSet runs;
+    private Memtable memtable;
+    private @Nullable Memtable frozenMemtable;
+    private @Nullable SetBuffer buffer;
+
+    /** False until the first section, which can come from the middle of a chain. */
+    private boolean hasState;
+    /** The entries before the first section, until a flush retires them. */
+    private Tally skipped = Tally.ZERO;
+
+    private SetState state = SetState.EMPTY;
+    private LiveCommits liveCommits = new LiveCommits();
+    private SetState flushedState = SetState.EMPTY;
+    private LiveCommits flushedLiveCommits = new LiveCommits();
+
+    SetTable(TableContext context, PairHasher hasher, FileSystem fileSystem) {
+        this.hasher = hasher;
+        this.fileSystem = fileSystem;
+        subject = "windowed set " + context.name();
+        mergePolicy = MergePolicy.forOptions(context.options());
+        runs = new RunSet(context.indexMemory());
+        memtable = new Memtable(hasher, 0);
+    }
+
+    void readManifest(ByteReader section, List<BlockFile> files) {
+        flushedState = new SetState(Tally.readFrom(section), section.readVarLong(), section.readVarLong());
+        flushedLiveCommits = LiveCommits.readFrom(section);
+        runs.readFrom(section, files);
+        verifyRunTallies();
+        state = flushedState;
+        liveCommits = flushedLiveCommits.copy();
+        hasState = !state.equals(SetState.EMPTY);
+    }
+
+    @Override
+    public void writeManifest(ByteWriter section) {
+        flushedState.inserted().writeTo(section);
+        section.writeVarLong(flushedState.expiryFloor());
+        section.writeVarLong(flushedState.windowSeconds());
+        flushedLiveCommits.writeTo(section);
+        runs.writeTo(section);
+    }
+
+    @Override
+    public void apply(TableCommit commit, StoreDefinition definition, ByteReader section, boolean isSealedLayer) {
+        SetState next = SectionCodec.readState(section, definition.windowSeconds());
+        if (next.expiryFloor() < state.expiryFloor()) {
+            throw new CorruptionException("commit %d lowers the expiry floor of %s from %d to %d"
+                    .formatted(commit.sequence(), subject, state.expiryFloor(), next.expiryFloor()));
+        }
+        EntryLog log = memtable.getLog();
+        Tally before = log.getTally();
+        long maxStamp = SectionCodec.readEntries(section, next, log);
+        Tally added = log.getTally().minus(before);
+        if (hasState) {
+            state.inserted().plus(added).verifyEquals(next.inserted(), subject);
+        } else {
+            skipped = next.inserted().minus(added);
+            hasState = true;
+        }
+        state = next;
+        liveCommits.addCommit(commit, maxStamp, next);
+        if (isSealedLayer) {
+            getBuffer().dropSealedLayer();
+        }
+    }
+
+    @Override
+    public TableSummary getSummary() {
+        return new TableSummary(state.inserted().count(), state.inserted().digest());
+    }
+
+    @Override
+    public void openBuffer(StoreDefinition definition) {
+        buffer = new SetBuffer(this, hasher, state, definition.windowSeconds());
+    }
+
+    @Override
+    public void dropBuffer() {
+        buffer = null;
+    }
+
+    @Override
+    public SetBuffer getBuffer() {
+        return Objects.requireNonNull(buffer, "no write buffer is open");
+    }
+
+    @Override
+    public long getOpenBytes() {
+        return getBuffer().getOpenBytes();
+    }
+
+    @Override
+    public void discardOpenLayer() {
+        getBuffer().discardOpenLayer();
+    }
+
+    @Override
+    public RebuildStart seal(TableCommit commit, ByteWriter section) {
+        SetState next = getBuffer().sealLayer(commit.streamTimeMs(), section);
+        return liveCommits.findRebuildStart(next.expiryFloor(), commit);
+    }
+
+    @Override
+    public WindowedSetReader getCommittedReader() {
+        return (key, member, streamTimeSeconds) -> {
+            PairBatch pair = new PairBatch(hasher, 1);
+            pair.addPair(key, member);
+            findStamps(pair, 0, 1);
+            return pair.getStamp(0) >= state.getMinLiveStamp(streamTimeSeconds, state.windowSeconds());
+        };
+    }
+
+    /** Sets the stamps of the pairs from index {@code from} up to {@code to} to their newest committed ones. */
+    void findStamps(PairBatch pairs, int from, int to) {
+        pairs.resetStamps(from, to);
+        runs.findStamps(pairs, from, to, fileSystem);
+        memtable.findStamps(pairs, from, to);
+        if (frozenMemtable != null) {
+            frozenMemtable.findStamps(pairs, from, to);
+        }
+    }
+
+    @Override
+    public long getMemtableBytes() {
+        return memtable.getHeapBytes();
+    }
+
+    @Override
+    public TableJob prepareFlush() {
+        EntryLog log = memtable.getLog();
+        SetState frozenState = state;
+        LiveCommits frozenLiveCommits = liveCommits.copy();
+        Tally consumed = log.getTally().plus(skipped);
+        skipped = Tally.ZERO;
+        frozenMemtable = memtable;
+        memtable = new Memtable(hasher, 0);
+        long expiryFloor = state.expiryFloor();
+        return new RunJob(
+                log.getLength(),
+                context -> log.getMaxStamp() < expiryFloor ? null : RunMerger.flushLog(log, expiryFloor, context),
+                run -> {
+                    runs.replaceRuns(List.of(), run, consumed);
+                    frozenMemtable = null;
+                    flushedState = frozenState;
+                    flushedLiveCommits = frozenLiveCommits;
+                    verifyRunTallies();
+                });
+    }
+
+    @Override
+    public @Nullable TableJob prepareMerge(boolean isComplete) {
+        return runs.prepareMaintenance(flushedState, mergePolicy, hasher, isComplete);
+    }
+
+    @Override
+    public List<BlockFile> getFiles() {
+        return runs.getRuns().stream().map(Run::getFile).toList();
+    }
+
+    @Override
+    public void verifyContent() {
+        verifyRunTallies();
+        runs.getRuns().forEach(run -> RunAudit.verifyRun(run, hasher));
+    }
+
+    @Override
+    public void exportSections(int targetBytes, Consumer<byte[]> sections) {
+        List<EntryLog> logs = Stream.of(frozenMemtable, memtable)
+                .filter(Objects::nonNull)
+                .map(table -> Objects.requireNonNull(table).getLog())
+                .toList();
+        Tally held = logs.stream().map(EntryLog::getTally).reduce(RunSet.sumTallies(runs.getRuns()), Tally::plus);
+        SectionExporter exporter = new SectionExporter(state, held, hasher, targetBytes, sections);
+        runs.getRuns().forEach(run -> exporter.exportEntries(new RunCursor(run, hasher)));
+        logs.forEach(log -> exporter.exportEntries(new SortedLogCursor(log)));
+        exporter.emitSection();
+    }
+
+    private void verifyRunTallies() {
+        runs.getRetired().plus(RunSet.sumTallies(runs.getRuns())).verifyEquals(flushedState.inserted(), subject);
+    }
+}

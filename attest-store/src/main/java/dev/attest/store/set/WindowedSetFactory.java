@@ -1,0 +1,37 @@
+package dev.attest.store.set;
+
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.FileSystem;
+import dev.attest.store.table.Table;
+import dev.attest.store.table.TableContext;
+import dev.attest.store.table.WindowedSetTable;
+import java.util.List;
+
+/** Creates windowed sets. */
+public final class WindowedSetFactory implements Table.Factory {
+    private final FileSystem fileSystem;
+    private final PairHasher hasher;
+
+    /** {@code fileSystem} runs the reads of a batch of lookups. */
+    public WindowedSetFactory(FileSystem fileSystem) {
+        this(fileSystem, PairHasher.FULL);
+    }
+
+    WindowedSetFactory(FileSystem fileSystem, PairHasher hasher) {
+        this.fileSystem = fileSystem;
+        this.hasher = hasher;
+    }
+
+    @Override
+    public WindowedSetTable createTable(TableContext context) {
+        return new SetTable(context, hasher, fileSystem);
+    }
+
+    @Override
+    public WindowedSetTable openTable(TableContext context, ByteReader section, List<BlockFile> files) {
+        SetTable table = new SetTable(context, hasher, fileSystem);
+        table.readManifest(section, files);
+        return table;
+    }
+}
