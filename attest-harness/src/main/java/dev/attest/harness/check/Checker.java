@@ -94,6 +94,13 @@ public final class Checker implements AutoCloseable {
                 .reduce(CheckReport.EMPTY, CheckReport::merge);
     }
 
+    /** Returns the offsets from which a later check continues through {@link CheckSettings#setFirstOffsets}. */
+    public Map<Integer, Long> getCheckedOffsets() {
+        Map<Integer, Long> offsets = new TreeMap<>();
+        partitions.forEach((index, partition) -> offsets.put(index, partition.getCheckedOffset()));
+        return offsets;
+    }
+
     /** Records the wait of every result compared from now on. Call {@link #checkAllInputs} first to pass the history. */
     public WaitRecorder startRecordingWaits(WaitRecorder.Origin origin) {
         WaitRecorder recorder = new WaitRecorder(origin);

@@ -102,6 +102,11 @@ public final class PartitionChecker {
         addViolation(actual.isEmpty() ? Kind.MISSING : Kind.UNEXPECTED, -1, detail);
     }
 
+    /** Returns the input offset below which every result was compared. */
+    synchronized long getCheckedOffset() {
+        return Math.max(firstOffset, lastMatchedOffset + 1);
+    }
+
     synchronized boolean hasReadInputs(long endOffset) {
         return inputPosition >= endOffset;
     }
@@ -158,7 +163,7 @@ public final class PartitionChecker {
 
     private void compareEntries(Entry required, Entry found) {
         if (waits != null) {
-            waits.recordWait(required.readMs(), required.timestampMs(), found.readMs());
+            waits.recordWait(partition, required.readMs(), required.timestampMs(), found.readMs());
         }
         if (!required.result().equals(found.result())
                 || !Arrays.equals(required.key(), found.key())

@@ -1,6 +1,9 @@
 package dev.attest.harness.check;
 
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -22,6 +25,7 @@ public final class WaitRecorder {
 
     private static final class Bucket {
         final Histogram histogram = new Histogram(2);
+        final Map<Integer, Long> maxMsByPartition = new HashMap<>();
         long maxMs;
     }
 
@@ -32,12 +36,13 @@ public final class WaitRecorder {
         this.origin = origin;
     }
 
-    synchronized void recordWait(long inputReadMs, long inputTimestampMs, long resultReadMs) {
+    synchronized void recordWait(int partition, long inputReadMs, long inputTimestampMs, long resultReadMs) {
         long startMs = origin == Origin.INPUT_VISIBLE ? inputReadMs : inputTimestampMs;
         long waitMs = Math.max(0, resultReadMs - startMs);
         Bucket bucket = buckets.computeIfAbsent(startMs - startMs % BUCKET_MS, unused -> new Bucket());
         bucket.histogram.recordValue(waitMs);
         bucket.maxMs = Math.max(bucket.maxMs, waitMs);
+        bucket.maxMsByPartition.merge(partition, waitMs, Math::max);
     }
 
     public Summary summarizeAll() {
@@ -48,8 +53,7 @@ public final class WaitRecorder {
     public synchronized Summary summarize(long fromMs, long toMs) {
         Histogram histogram = new Histogram(2);
         long maxMs = 0;
-        for (Bucket bucket : buckets.subMap(fromMs - fromMs % BUCKET_MS, toMs - toMs % BUCKET_MS)
-                .values()) {
+        for (Bucket bucket : getBuckets(fromMs, toMs)) {
             histogram.add(bucket.histogram);
             maxMs = Math.max(maxMs, bucket.maxMs);
         }
@@ -59,6 +63,20 @@ public final class WaitRecorder {
                 Math.min(maxMs, histogram.getValueAtPercentile(50)),
                 Math.min(maxMs, histogram.getValueAtPercentile(99)),
                 maxMs);
+    }
+
+    /** Returns each partition's longest wait among those that {@link #summarize} covers. */
+    public synchronized Map<Integer, Long> getMaxMsByPartition(long fromMs, long toMs) {
+        Map<Integer, Long> maxima = new TreeMap<>();
+        for (Bucket bucket : getBuckets(fromMs, toMs)) {
+            bucket.maxMsByPartition.forEach((partition, maxMs) -> maxima.merge(partition, maxMs, Math::max));
+        }
+        return maxima;
+    }
+
+    private Collection<Bucket> getBuckets(long fromMs, long toMs) {
+        return buckets.subMap(fromMs - fromMs % BUCKET_MS, toMs - toMs % BUCKET_MS)
+                .values();
     }
 
     /** Returns one summary for each interval with a record. {@code intervalMs} is a multiple of 100. */

@@ -1,0 +1,44 @@
+package dev.attest.bench.recovery;
+
+import dev.attest.bench.system.SystemUnderTest;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The scenarios of the recovery benchmark. {@link FaultInjector} says what each one does. */
+enum Fault {
+    KILL(Layout.STANDBY),
+    PAUSE(Layout.STANDBY),
+    KILL_COORDINATOR(Layout.STANDBY),
+    DESTROY(Layout.STANDBY),
+    ROLLING_RESTART(Layout.STANDBY),
+    SCALE(Layout.STANDBY),
+    KILL_BROKER(Layout.STANDBY),
+    SOAK(Layout.STANDBY),
+    RESTART(Layout.SINGLE),
+    RESTART_UNCACHED(Layout.SINGLE),
+    RESTART_4X(Layout.SINGLE_4X),
+    DISK_LOST(Layout.SMALL_COMMITS);
+
+    final Layout layout;
+
+    Fault(Layout layout) {
+        this.layout = layout;
+    }
+
+    static Fault parse(String name) {
+        return Arrays.stream(values())
+                .filter(fault -> fault.toString().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "--faults has '" + name + "'; expected any of " + Arrays.toString(values())));
+    }
+
+    boolean isApplicableTo(SystemUnderTest system) {
+        return system.isDistributed() || layout == Layout.SINGLE || layout == Layout.SINGLE_4X;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,14 @@
+package dev.attest.bench.system;
+
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Where the tasks run.
+ *
+ * @param owners the worker name of each partition that is running
+ * @param coordinator the name of the worker that places tasks, if the system reports one
+ */
+public record Assignment(Map<Integer, String> owners, Optional<String> coordinator) {
+    static final Assignment UNKNOWN = new Assignment(Map.of(), Optional.empty());
+}

@@ -1,0 +1,45 @@
+package dev.attest.bench.system;
+
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.Installation;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The part of the command line that the peers share. */
+final class PeerCommand {
+    private PeerCommand() {}
+
+    /** Returns a mutable command that runs {@code mainClass} from the build output of {@code module}. */
+    static List<String> createCommand(String module, String mainClass, WorkerSpec spec) {
+        Path target = Installation.getLauncher().resolveSibling(module).resolve("target");
+        Path jar = target.resolve(module + ".jar");
+        if (!Files.exists(jar)) {
+            throw new IllegalArgumentException(jar + " is missing: run mvn package -DskipTests -Pflink");
+        }
+        int heapMebibytes = 768 + 256 * spec.threadCount();
+        List<String> command = new ArrayList<>(List.of(
+                ChildProcess.getJavaExecutable(),
+                "-Xms" + heapMebibytes + "m",
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:+UseParallelGC",
+                "-XX:+UseTransparentHugePages",
+                "--enable-native-access=ALL-UNNAMED",
+                // RocksDB extracts its native library there, and a killed process does not delete it.
+                "-Djava.io.tmpdir=" + spec.stateDirectory().getParent()));
+        if (Runtime.version().feature() >= 25) {
+            command.add("-XX:+UseCompactObjectHeaders");
+        }
+        command.addAll(List.of(
+                "-cp",
+                jar + ":" + target.resolve("lib") + "/*",
+                mainClass,
+                "bootstrap.servers=" + spec.job().bootstrapServers(),
+                "state.dir=" + spec.stateDirectory(),
+                "payments.input=" + spec.job().inputTopic(),
+                "payments.output=" + spec.job().getOutputTopic(),
+                "payments.window.seconds=" + Job.WINDOW.toSeconds()));
+        return command;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.attest.bench.system;
+
+import dev.attest.bench.peer.streams.StreamsPayments;
+import dev.attest.harness.cluster.ClusterAdmin;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+
+/** Kafka Streams, with static membership and the shortest timeouts that a default broker accepts. */
+record StreamsSystem(String name, List<String> properties) implements SystemUnderTest {
+    @Override
+    public List<String> createCommand(WorkerSpec spec) {
+        List<String> command = PeerCommand.createCommand("attest-bench", StreamsPayments.class.getName(), spec);
+        command.addAll(List.of(
+                "application.id=" + spec.job().applicationId(),
+                "num.stream.threads=" + spec.threadCount(),
+                "num.standby.replicas=" + spec.standbyCount(),
+                "group.instance.id=" + spec.getName(),
+                "session.timeout.ms=6000",
+                "heartbeat.interval.ms=500",
+                "acceptable.recovery.lag=250000",
+                "probing.rebalance.interval.ms=60000",
+                "max.warmup.replicas=" + spec.job().partitionCount()));
+        if (spec.traffic() == WorkerSpec.Traffic.STEADY) {
+            command.addAll(List.of(
+                    "transaction.timeout.ms=2000",
+                    "main.consumer.fetch.min.bytes=16384",
+                    "main.consumer.fetch.max.wait.ms=25"));
+        } else {
+            command.add("transaction.timeout.ms=60000");
+        }
+        command.addAll(properties);
+        return command;
+    }
+
+    @Override
+    public List<String> listChangelogTopics(Job job) {
+        return List.of(job.applicationId() + "-seen-changelog", job.applicationId() + "-totals-changelog");
+    }
+
+    @Override
+    public Assignment readAssignment(Job job, Admin admin) {
+        ConsumerGroupDescription group;
+        try {
+            group = ClusterAdmin.getResult(admin.describeConsumerGroups(List.of(job.applicationId()))
+                    .describedGroups()
+                    .get(job.applicationId()));
+        } catch (GroupIdNotFoundException e) {
+            return Assignment.UNKNOWN;
+        }
+        if (group.groupState() != GroupState.STABLE) {
+            return Assignment.UNKNOWN;
+        }
+        Map<Integer, String> owners = new TreeMap<>();
+        for (MemberDescription member : group.members()) {
+            // Kafka Streams appends the thread number to group.instance.id.
+            String worker = member.groupInstanceId().orElseThrow().replaceFirst("-\\d+$", "");
+            member.assignment().topicPartitions().forEach(partition -> owners.put(partition.partition(), worker));
+        }
+        return new Assignment(owners, Optional.empty());
+    }
+}

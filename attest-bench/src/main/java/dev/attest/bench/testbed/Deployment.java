@@ -1,0 +1,138 @@
+package dev.attest.bench.testbed;
+
+import dev.attest.bench.system.Assignment;
+import dev.attest.bench.system.Job;
+import dev.attest.bench.system.SystemUnderTest;
+import dev.attest.bench.system.WorkerSpec;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** One system on one input topic: its workers, their state directories and its output. */
+public final class Deployment implements AutoCloseable {
+    private final Testbed testbed;
+    private final SystemUnderTest system;
+    private final Input input;
+    private final Job job;
+    private final Topic output;
+    private final Path directory;
+    private final SortedMap<Integer, ChildProcess> workers = new TreeMap<>();
+
+    public Deployment(Testbed testbed, SystemUnderTest system, Input input) throws IOException {
+        this.testbed = testbed;
+        this.system = system;
+        this.input = input;
+        LocalCluster cluster = testbed.getCluster();
+        Topic topic = input.getTopic();
+        job = new Job(
+                cluster.getBootstrapServers(),
+                system.name() + "-on-" + topic.name(),
+                topic.name(),
+                topic.partitionCount());
+        output = new Topic(cluster, job.getOutputTopic(), job.partitionCount());
+        cluster.createTopic(output.name(), job.partitionCount());
+        directory = Files.createDirectories(testbed.getDirectory().resolve(job.applicationId()));
+    }
+
+    public SystemUnderTest getSystem() {
+        return system;
+    }
+
+    public Input getInput() {
+        return input;
+    }
+
+    public Topic getOutput() {
+        return output;
+    }
+
+    public static String getWorkerName(int index) {
+        return "worker" + index;
+    }
+
+    public Path getStateDirectory(int index) {
+        return directory.resolve(getWorkerName(index));
+    }
+
+    /** Starts worker {@code index} on the state that it had before, if any. */
+    public ChildProcess startWorker(
+            int index, Cores cores, int threadCount, int standbyCount, WorkerSpec.Traffic traffic) {
+        List<String> command =
+                system.createCommand(new WorkerSpec(job, getStateDirectory(index), threadCount, standbyCount, traffic));
+        ChildProcess worker = new ChildProcess(
+                cores.confineCommand(command),
+                Map.of("JAVA_HOME", System.getProperty("java.home")),
+                directory.resolve(getWorkerName(index) + ".log"),
+                ChildProcess.Lifetime.ATTACHED);
+        workers.put(index, worker);
+        return worker.start();
+    }
+
+    public ChildProcess getWorker(int index) {
+        return Objects.requireNonNull(workers.get(index));
+    }
+
+    /** Sends SIGTERM to all workers and waits until they have ended. */
+    public void stopWorkers() {
+        workers.values().forEach(worker -> worker.getHandle().destroy());
+        workers.values().forEach(ChildProcess::stop);
+        workers.clear();
+    }
+
+    /** Processes all input, and at least one window of it, with {@code workerCount} workers on all cores. */
+    public void fillState(ResultCheck check, int workerCount, int standbyCount) throws IOException {
+        input.extendTo(input.getLiveIdCount());
+        int threadCount =
+                Math.max(1, Math.min(job.partitionCount(), testbed.getAllCores().size() * 2 / 3) / workerCount);
+        for (int index = 0; index < workerCount; index++) {
+            startWorker(index, testbed.getAllCores(), threadCount, standbyCount, WorkerSpec.Traffic.BACKLOG);
+        }
+        waitForResults(check);
+        stopWorkers();
+        check.checkAndDeleteResults();
+    }
+
+    /** Runs {@link ResultCheck#checkAllInputs}, but fails as soon as every worker has exited. */
+    public void waitForResults(ResultCheck check) {
+        CompletableFuture<?> checked = CompletableFuture.runAsync(check::checkAllInputs);
+        CompletableFuture<?> exited = CompletableFuture.allOf(workers.values().stream()
+                .map(worker -> worker.getHandle().onExit())
+                .toArray(CompletableFuture<?>[]::new));
+        CompletableFuture.anyOf(checked, exited).join();
+        if (!checked.isDone()) {
+            workers.values().forEach(ChildProcess::requireAlive);
+        }
+    }
+
+    /** Returns whether an earlier run has already processed a window of input. */
+    public boolean isFilled() {
+        return output.sumEndOffsets() >= input.getLiveIdCount();
+    }
+
+    public ResultCheck startCheck() throws IOException {
+        return new ResultCheck(job, output, directory.resolve("checked-offsets"));
+    }
+
+    public Assignment readAssignment() {
+        return system.readAssignment(job, testbed.getCluster().getAdmin());
+    }
+
+    public List<Topic> listChangelogTopics() {
+        return system.listChangelogTopics(job).stream()
+                .map(name -> new Topic(testbed.getCluster(), name, job.partitionCount()))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        workers.values().forEach(ChildProcess::kill);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.attest.bench.testbed;
+
+import dev.attest.bench.system.Job;
+import dev.attest.harness.load.LoadGenerator;
+import dev.attest.harness.load.LoadSettings;
+import dev.attest.harness.load.Workload;
+import java.util.Map;
+
+/**
+ * An input topic. Event time advances by one window per {@code liveIdCount} events, whatever the rate of sending. Once
+ * that many are processed, the state keeps its size, and IDs expire as fast as they arrive.
+ */
+public final class Input {
+    /** 2000-01-01, so that event time stays behind the clock for more than a thousand windows. */
+    private static final long START_MS = 946_684_800_000L;
+
+    private final Topic topic;
+    private final Workload workload;
+    private final long liveIdCount;
+
+    /** Creates the topic unless an earlier run with the same parameters left it. */
+    public Input(Testbed testbed, String name, Workload workload, int partitionCount, long liveIdCount) {
+        this.workload = workload;
+        this.liveIdCount = liveIdCount;
+        topic = new Topic(testbed.getCluster(), name + "-" + liveIdCount, partitionCount);
+        testbed.getCluster().createTopic(topic.name(), partitionCount);
+    }
+
+    public Topic getTopic() {
+        return topic;
+    }
+
+    public long getLiveIdCount() {
+        return liveIdCount;
+    }
+
+    /** Appends events as fast as possible until the topic has {@code eventCount}. */
+    public void extendTo(long eventCount) {
+        long firstIndex = topic.sumEndOffsets();
+        if (firstIndex < eventCount) {
+            LoadGenerator.run(createSettings(workload)
+                    .setRange(firstIndex, eventCount - firstIndex)
+                    .setThreadCount(4));
+        }
+    }
+
+    /** Appends events at a fixed rate until the caller stops it. */
+    public LoadGenerator startLoad(double eventsPerSecond) {
+        return startLoad(workload, eventsPerSecond);
+    }
+
+    /** Appends the events of another workload, which may run beside this topic's own. */
+    public LoadGenerator startLoad(Workload otherWorkload, double eventsPerSecond) {
+        return LoadGenerator.start(createSettings(otherWorkload)
+                .setRange(topic.sumEndOffsets(), Long.MAX_VALUE / 2)
+                .setRate(eventsPerSecond));
+    }
+
+    private LoadSettings createSettings(Workload content) {
+        return new LoadSettings(topic.cluster().getBootstrapServers(), topic.name(), content)
+                .setEventTime(START_MS, (double) Job.WINDOW.toMillis() / liveIdCount)
+                .addClientProperties(Map.of("compression.type", "lz4"));
+    }
+}

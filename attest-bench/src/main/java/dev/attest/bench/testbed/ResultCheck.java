@@ -1,0 +1,77 @@
+package dev.attest.bench.testbed;
+
+import dev.attest.bench.system.Job;
+import dev.attest.harness.check.CheckReport;
+import dev.attest.harness.check.CheckSettings;
+import dev.attest.harness.check.Checker;
+import dev.attest.harness.check.WaitRecorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Checks every result of one job against the model. Checked results are deleted to save space, and a file records how
+ * far the check got, so that a later run continues there.
+ */
+public final class ResultCheck implements AutoCloseable {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final int READER_COUNT = 6;
+
+    private final Topic output;
+    private final Path offsetsFile;
+    private final Checker checker;
+
+    ResultCheck(Job job, Topic output, Path offsetsFile) throws IOException {
+        this.output = output;
+        this.offsetsFile = offsetsFile;
+        Map<Integer, Long> firstOffsets = new HashMap<>();
+        if (Files.exists(offsetsFile)) {
+            Files.readAllLines(offsetsFile)
+                    .forEach(line -> firstOffsets.put(firstOffsets.size(), Long.parseLong(line)));
+        }
+        checker = Checker.start(new CheckSettings(job.bootstrapServers(), job.inputTopic(), output.name())
+                .setWindow(Job.WINDOW)
+                .setReaderCount(READER_COUNT)
+                .setFirstOffsets(firstOffsets));
+    }
+
+    /** Waits for the result of every input that is in the log now, and throws if any result is wrong. */
+    public CheckReport checkAllInputs() {
+        return requireValid(checker.checkAllInputs(IDLE_TIMEOUT));
+    }
+
+    /** Starts recording each input's wait, from when a reader sees the input until a reader sees its result. */
+    public WaitRecorder startRecordingWaits() {
+        return checker.startRecordingWaits(WaitRecorder.Origin.INPUT_VISIBLE);
+    }
+
+    /** Checks the results that are committed now, throws if any is wrong, and deletes them. */
+    public CheckReport checkAndDeleteResults() throws IOException {
+        Map<TopicPartition, Long> ends = output.listEndOffsets();
+        CheckReport report = requireValid(checker.checkVisibleResults(IDLE_TIMEOUT));
+        Files.write(
+                offsetsFile,
+                checker.getCheckedOffsets().values().stream()
+                        .map(String::valueOf)
+                        .toList());
+        output.deleteRecordsBefore(ends);
+        System.err.println(output.name() + ": " + report);
+        return report;
+    }
+
+    @Override
+    public void close() {
+        checker.close();
+    }
+
+    private CheckReport requireValid(CheckReport report) {
+        if (!report.isValid()) {
+            throw new IllegalStateException(output.name() + ": " + report);
+        }
+        return report;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.attest.bench.testbed;
+
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The brokers and the division of the machine. Measured workers get the first of the cores that this process may use.
+ * The brokers, the load generator and the checker share the others.
+ */
+public final class Testbed implements AutoCloseable {
+    private final Path directory;
+    private final boolean isTemporary;
+    private final Cores allCores = Cores.readAllowed();
+    private final Cores workerCores;
+    private final LocalCluster cluster;
+
+    public Testbed(TestbedOptions options, int brokerCount, int workerCoreCount) throws IOException {
+        isTemporary = options.directory == null;
+        directory = Files.createDirectories(
+                        options.directory == null ? Files.createTempDirectory("attest-bench") : options.directory)
+                .toAbsolutePath();
+        workerCores = allCores.select(0, Math.min(workerCoreCount, Math.max(1, allCores.size() * 2 / 3)));
+        Cores otherCores = allCores.select(workerCores.size(), Math.max(1, allCores.size() - workerCores.size()));
+        otherCores.confineThisProcess();
+        System.err.println("workers on cores " + workerCores + "; brokers and clients on " + otherCores + "; logs in "
+                + directory);
+        BrokerOptions brokers = BrokerOptions.createDefault()
+                .withFsync(false)
+                .withJvmOptions(List.of("-Xms1g", "-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"))
+                // Event time is years behind the clock.
+                .withProperty("log.retention.ms", "-1")
+                .withProperty("log.segment.bytes", String.valueOf(64 << 20))
+                .withProperty("log.retention.check.interval.ms", "5000")
+                .withProperty("log.initial.task.delay.ms", "5000")
+                .withProperty("log.segment.delete.delay.ms", "1000")
+                // The next three serve Kafka Streams: compaction, its dead members' transactions, shorter sessions.
+                .withProperty("log.cleaner.dedupe.buffer.size", String.valueOf(512 << 20))
+                .withProperty("transaction.abort.timed.out.transaction.cleanup.interval.ms", "250")
+                .withProperty("group.min.session.timeout.ms", "1000");
+        Path brokerDirectory = Objects.requireNonNullElse(options.brokerDirectory, directory);
+        cluster = LocalCluster.start(brokerDirectory.resolve("brokers-" + brokerCount), brokerCount, brokers);
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    public Cores getWorkerCores() {
+        return workerCores;
+    }
+
+    /** Returns the cores for work that is not measured, such as filling the state. */
+    public Cores getAllCores() {
+        return allCores;
+    }
+
+    /** Returns the directory for files that belong to this cluster's topics. */
+    Path getDirectory() {
+        return directory.resolve("jobs-" + cluster.getBrokers().size());
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+        allCores.confineThisProcess();
+        if (isTemporary) {
+            Host.deleteDirectory(directory);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.attest.bench.throughput;
+
+import picocli.CommandLine.Option;
+
+/** The length of the runs of the throughput benchmark. */
+final class ThroughputOptions {
+    @Option(
+            names = "--runs",
+            defaultValue = "1",
+            description = "Runs of each system, in turn (default: ${DEFAULT-VALUE}).")
+    int runCount;
+
+    @Option(
+            names = "--warm-up-seconds",
+            defaultValue = "20",
+            description = "From the first result to the measurement (default: ${DEFAULT-VALUE}).")
+    int warmUpSeconds;
+
+    @Option(
+            names = "--seconds",
+            defaultValue = "20",
+            description = "The length of a measurement (default: ${DEFAULT-VALUE}).")
+    int measuredSeconds;
+
+    @Option(
+            names = "--backlog",
+            defaultValue = "10000000",
+            description =
+                    "Events that await a run on one core; twice as many on four. A run that drains them sooner is shortened (default: ${DEFAULT-VALUE}).")
+    long backlogCount;
+}
