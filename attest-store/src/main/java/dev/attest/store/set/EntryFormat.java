@@ -37,6 +37,10 @@ record EntryFormat(long minStamp, int keyBits, int headerBytes) {
         return minStamp + (header >>> (Members.KIND_BITS + keyBits));
     }
 
+    long clearStamp(long header) {
+        return header & ((1L << (Members.KIND_BITS + keyBits)) - 1);
+    }
+
     /** Returns a dictionary code or {@link EntryCursor#INLINE_KEY}. */
     int getKeyCode(long header) {
         return ((int) header >>> Members.KIND_BITS & ((1 << keyBits) - 1)) - 1;

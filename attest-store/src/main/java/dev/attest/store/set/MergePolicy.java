@@ -31,9 +31,10 @@ record MergePolicy(int fanIn, long maxEntryCount) {
     /**
      * Returns at least two runs, or none.
      *
+     * @param lastFlushedStamp the highest stamp of the last flush; an import can keep adding to an older generation
      * @param isComplete false during a rebuild, which has no lookups to speed up and so merges as little as possible
      */
-    List<Run> selectRuns(List<Run> runs, long windowSeconds, boolean isComplete) {
+    List<Run> selectRuns(List<Run> runs, long windowSeconds, long lastFlushedStamp, boolean isComplete) {
         long generationSeconds = windowSeconds / GENERATIONS_PER_WINDOW + 1;
         TreeMap<Long, List<Run>> generations = new TreeMap<>();
         List<Run> smallRuns = new ArrayList<>();
@@ -49,7 +50,9 @@ record MergePolicy(int fanIn, long maxEntryCount) {
         }
         int minInputCount = isComplete ? fanIn : MAX_INPUT_COUNT;
         for (Map.Entry<Long, List<Run>> generation : generations.entrySet()) {
-            List<Run> inputs = generation.getKey().equals(generations.lastKey())
+            boolean isGrowing = generation.getKey().equals(generations.lastKey())
+                    || generation.getKey() == Math.floorDiv(lastFlushedStamp, generationSeconds);
+            List<Run> inputs = isGrowing
                     ? selectTier(generation.getValue(), minInputCount)
                     : selectGeneration(generation.getValue());
             if (!inputs.isEmpty()) {
@@ -59,10 +62,10 @@ record MergePolicy(int fanIn, long maxEntryCount) {
         return smallRuns.size() >= minInputCount ? takeSmallest(smallRuns) : List.of();
     }
 
-    /** Returns the smallest group of at least {@code minInputCount} runs whose sizes are within a factor of fanIn / 2. */
+    /** Returns the smallest group of at least {@code minInputCount} runs whose sizes are similar. */
     private List<Run> selectTier(List<Run> ascending, int minInputCount) {
         for (int start = 0, end = 0; start < ascending.size(); start++) {
-            long limit = ascending.get(start).getEntryCount() * Math.max(2, fanIn * 3 / 4);
+            long limit = Math.min(maxEntryCount / 2, ascending.get(start).getEntryCount() * Math.max(2, fanIn * 3 / 4));
             while (end < ascending.size() && ascending.get(end).getEntryCount() <= limit) {
                 end++;
             }
@@ -79,6 +82,9 @@ record MergePolicy(int fanIn, long maxEntryCount) {
         long entryCount = 0;
         for (int index = 0; index < ascending.size(); index++) {
             long size = ascending.get(index).getEntryCount();
+            if (entryCount + size > maxEntryCount) {
+                break;
+            }
             if (size < SMALL_RUN_ENTRY_COUNT || size <= entryCount * MAX_SIZE_RATIO) {
                 end = index + 1;
             }

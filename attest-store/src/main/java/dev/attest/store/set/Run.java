@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import java.util.Arrays;
@@ -120,13 +121,19 @@ final class Run {
             long header = format.readHeader(block, offset);
             int shape = EntryFormat.readShape(header, block, offset + format.headerBytes());
             offset += format.headerBytes() + EntryFormat.getShapeBytes(shape);
+            int keyCode = format.getKeyCode(header);
+            if (offset + Members.getLength(shape) > end || keyCode >= layout.keyCount()) {
+                throw describeMalformedEntry();
+            }
             boolean isMatch =
                     (block[offset] == firstByte || isEmpty) && pairs.isMember(pairIndex, shape, block, offset);
             offset += Members.getLength(shape);
-            int keyCode = format.getKeyCode(header);
             if (keyCode == EntryCursor.INLINE_KEY) {
                 int keyLength = EntryFormat.readLength(block, offset);
                 offset += EntryFormat.getLengthBytes(keyLength) + keyLength;
+                if (offset > end) {
+                    throw describeMalformedEntry();
+                }
                 isMatch = isMatch && Arrays.equals(key, 0, key.length, block, offset - keyLength, offset);
             } else {
                 isMatch = isMatch && isDictionaryKey(keyCode, key);
@@ -138,8 +145,13 @@ final class Run {
         return stamp;
     }
 
+    CorruptionException describeMalformedEntry() {
+        return new CorruptionException(
+                file.getReference().getFileName() + " has an entry that exceeds its block or its dictionary");
+    }
+
     /** Reads the file: only an entry with an equal member gets here, so the dictionary needs no memory. */
-    private boolean isDictionaryKey(int keyCode, byte[] key) {
+    boolean isDictionaryKey(int keyCode, byte[] key) {
         int[] offsets = loadIndex();
         int group = layout.dataBlockCount() + keyCode / RunLayout.KEYS_PER_GROUP;
         int end = group + 1 < offsets.length ? offsets[group + 1] : layout.dictionaryBytes();

@@ -1,6 +1,7 @@
 package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
+import java.util.Arrays;
 
 /** Checks that a run holds the entries that its digest names, and that a lookup can reach each of them. */
 final class RunAudit {
@@ -8,16 +9,25 @@ final class RunAudit {
 
     static void verifyRun(Run run, PairHasher hasher) {
         RunLayout layout = run.getLayout();
+        String name = run.getFile().getReference().getFileName();
         BloomFilter filter = BloomFilter.readFrom(run.getFile(), layout, BloomFilter.WORDS_PER_LINE);
         int[] prefixes = run.loadIndex();
         RunCursor entry = new RunCursor(run, hasher);
+        KeyDictionary keys = entry.keys;
+        for (int code = 0; code < keys.getKeyCount(); code += RunLayout.KEYS_PER_GROUP) {
+            int offset = keys.getOffset(code);
+            if (!run.isDictionaryKey(
+                    code, Arrays.copyOfRange(keys.getArray(), offset, offset + keys.getLength(code)))) {
+                throw new CorruptionException("key " + code + " of " + name + " contradicts the index");
+            }
+        }
         for (int previousBlock = -1; entry.advance(); previousBlock = entry.getBlockIndex()) {
             int block = entry.getBlockIndex();
             if ((block != previousBlock && prefixes[block] != PairHasher.getPrefix(entry.hash))
                     || filter.testAllWords(entry.hash) == 0
                     || entry.stamp > layout.maxStamp()) {
-                throw new CorruptionException("an entry in block %d of %s contradicts the index, filter or maxStamp"
-                        .formatted(block, run.getFile().getReference().getFileName()));
+                throw new CorruptionException(
+                        "an entry in block %d of %s contradicts the index, filter or maxStamp".formatted(block, name));
             }
         }
     }

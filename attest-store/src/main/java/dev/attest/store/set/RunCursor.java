@@ -7,7 +7,7 @@ import dev.attest.store.io.ByteReader;
 final class RunCursor extends EntryCursor {
     private static final int BLOCKS_PER_READ = 16;
 
-    private final BlockFile file;
+    private final Run run;
     private final EntryFormat format;
     private final PairHasher hasher;
     private final int blockCount;
@@ -24,7 +24,7 @@ final class RunCursor extends EntryCursor {
                 run.getLayout().tally(),
                 run.getFile().getReference().getFileName());
         this.hasher = hasher;
-        file = run.getFile();
+        this.run = run;
         format = run.getLayout().getEntryFormat();
         blockCount = run.getLayout().dataBlockCount();
     }
@@ -45,11 +45,17 @@ final class RunCursor extends EntryCursor {
         shape = EntryFormat.readShape(header, array, offset + format.headerBytes());
         memberOffset = offset + format.headerBytes() + EntryFormat.getShapeBytes(shape);
         offset = memberOffset + Members.getLength(shape);
+        if (offset > blockEnd || keyCode >= keys.getKeyCount()) {
+            throw run.describeMalformedEntry();
+        }
         if (keyCode == INLINE_KEY) {
             inlineKeyLength = EntryFormat.readLength(array, offset);
             inlineKeyOffset = offset + EntryFormat.getLengthBytes(inlineKeyLength);
-            inlineKeyHash = hasher.hashKey(array, inlineKeyOffset, inlineKeyLength);
             offset = inlineKeyOffset + inlineKeyLength;
+            if (offset > blockEnd) {
+                throw run.describeMalformedEntry();
+            }
+            inlineKeyHash = hasher.hashKey(array, inlineKeyOffset, inlineKeyLength);
         }
         hash = hasher.hashPair(getKeyHash(), shape, array, memberOffset);
         return true;
@@ -60,7 +66,7 @@ final class RunCursor extends EntryCursor {
             return false;
         }
         if (nextBlock % BLOCKS_PER_READ == 0) {
-            file.readBlocks(nextBlock, Math.min(BLOCKS_PER_READ, blockCount - nextBlock), array, 0);
+            run.getFile().readBlocks(nextBlock, Math.min(BLOCKS_PER_READ, blockCount - nextBlock), array, 0);
         }
         int blockOffset = nextBlock++ % BLOCKS_PER_READ * BlockFile.PAYLOAD_BYTES;
         offset = blockOffset + EntryFormat.BLOCK_HEADER_BYTES;

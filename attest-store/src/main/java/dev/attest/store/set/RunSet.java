@@ -22,9 +22,10 @@ final class RunSet {
 
     private final MemoryAccount memory;
     private List<Run> runs = List.of();
-    /** The entries that no run holds: expired, or inserted before a rebuild began. */
+    /** The entries that no run holds: expired, replaced by a newer stamp, or inserted before a rebuild began. */
     private Tally retired = Tally.ZERO;
 
+    private long lastFlushedStamp = SetState.NO_STAMP;
     private long filterBytes;
     private int filterWordCount;
 
@@ -59,12 +60,20 @@ final class RunSet {
         return runs.stream().map(run -> run.getLayout().tally()).reduce(Tally.ZERO, Tally::plus);
     }
 
+    /** Adds the result of a flush that read {@code consumed}, which is null if all of it had expired. */
+    void addFlushedRun(@Nullable Run run, Tally consumed) {
+        if (run != null) {
+            lastFlushedStamp = run.getLayout().maxStamp();
+        }
+        replaceRuns(List.of(), run, consumed);
+    }
+
     /**
      * Replaces {@code removed} by {@code added}, and retires the entries of {@code consumed} that {@code added} lacks.
      *
      * @param consumed everything that the writer of {@code added} read
      */
-    void replaceRuns(List<Run> removed, @Nullable Run added, Tally consumed) {
+    private void replaceRuns(List<Run> removed, @Nullable Run added, Tally consumed) {
         List<Run> next = new ArrayList<>(runs);
         next.removeAll(removed);
         retired = retired.plus(consumed);
@@ -94,7 +103,7 @@ final class RunSet {
         if (!expired.isEmpty()) {
             return new RunJob(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
         }
-        List<Run> inputs = policy.selectRuns(runs, flushed.windowSeconds(), isComplete);
+        List<Run> inputs = policy.selectRuns(runs, flushed.windowSeconds(), lastFlushedStamp, isComplete);
         if (inputs.isEmpty()) {
             return null;
         }

@@ -21,6 +21,10 @@ final class RunWriter {
     /** The end of the entries in {@link #block}, or 0 if no block is started. */
     private int blockLength;
 
+    /** The offset in {@link #block} of the last entry, or 0 if the block has none. */
+    private int lastOffset;
+
+    private long lastHash;
     private long entryCount;
     private long digest;
 
@@ -59,6 +63,7 @@ final class RunWriter {
             endBlock();
             index.writeInt(PairHasher.getPrefix(entry.hash));
             blockLength = EntryFormat.BLOCK_HEADER_BYTES;
+            lastOffset = 0;
         }
         Bytes.putLong(block, blockLength, format.encodeHeader(shape, keyCode, entry.stamp));
         int offset = blockLength + format.headerBytes();
@@ -70,6 +75,12 @@ final class RunWriter {
             offset = EntryFormat.writeLength(entry.getKeyLength(), block, offset + Members.getLength(shape));
             System.arraycopy(entry.getKeyArray(), entry.getKeyOffset(), block, offset, entry.getKeyLength());
         }
+        if (entry.hash == lastHash && isLastPair(entryBytes)) {
+            keepNewerEntry(entry, entryBytes);
+            return;
+        }
+        lastHash = entry.hash;
+        lastOffset = blockLength;
         blockLength += entryBytes;
         filter.addHash(entry.hash);
         entryCount++;
@@ -100,6 +111,27 @@ final class RunWriter {
                 keys.getKeyCount(),
                 dictionary.getLength());
         return new Run(output.finish(), layout, filter);
+    }
+
+    /** Returns whether the entry encoded at {@link #blockLength} differs from the last one only in its stamp. */
+    private boolean isLastPair(int entryBytes) {
+        if (lastOffset == 0 || blockLength - lastOffset != entryBytes) {
+            return false;
+        }
+        int headerBytes = format.headerBytes();
+        return format.clearStamp(format.readHeader(block, lastOffset))
+                        == format.clearStamp(format.readHeader(block, blockLength))
+                && Members.areEqual(
+                        entryBytes - headerBytes, block, lastOffset + headerBytes, block, blockLength + headerBytes);
+    }
+
+    /** Keeps a pair that is added again and again from filling blocks, all of which its lookups would read. */
+    private void keepNewerEntry(EntryCursor entry, int entryBytes) {
+        long lastStamp = format.getStamp(format.readHeader(block, lastOffset));
+        if (entry.stamp > lastStamp) {
+            System.arraycopy(block, blockLength, block, lastOffset, entryBytes);
+            digest += PairHasher.getDigestTerm(lastHash, entry.stamp) - PairHasher.getDigestTerm(lastHash, lastStamp);
+        }
     }
 
     private void endBlock() {

@@ -167,7 +167,7 @@ final class SetTable implements WindowedSetTable {
                 log.getLength(),
                 context -> log.getMaxStamp() < expiryFloor ? null : RunMerger.flushLog(log, expiryFloor, context),
                 run -> {
-                    runs.replaceRuns(List.of(), run, consumed);
+                    runs.addFlushedRun(run, consumed);
                     frozenMemtable = null;
                     flushedState = frozenState;
                     flushedLiveCommits = frozenLiveCommits;

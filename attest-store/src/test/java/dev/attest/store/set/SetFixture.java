@@ -4,6 +4,7 @@ import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.WindowedSetBuffer;
+import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -111,11 +112,15 @@ final class SetFixture implements JobContext {
                 .sum();
     }
 
+    void open(ByteWriter manifest, List<BlockFile> files) {
+        table = factory.openTable(createContext(), new ByteReader(manifest.toByteArray()), files);
+    }
+
     /** Opens the flushed commit and replays the rest of the changelog. */
     void restart() {
         ByteWriter manifest = new ByteWriter(0);
         table.writeManifest(manifest);
-        table = factory.openTable(createContext(), new ByteReader(manifest.toByteArray()), table.getFiles());
+        open(manifest, table.getFiles());
         replay(changelog.subList(flushedCommitCount, changelog.size()));
     }
 
