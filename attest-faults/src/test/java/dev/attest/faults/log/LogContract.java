@@ -1,0 +1,236 @@
+package dev.attest.faults.log;
+
+import static dev.attest.faults.log.LogFixture.PARTITION_COUNT;
+import static dev.attest.faults.log.LogFixture.createRecord;
+import static dev.attest.faults.log.LogFixture.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.PositionLostException;
+import dev.attest.log.TransactionWriter;
+import dev.attest.store.InputPosition;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The behaviour that the runtime expects of every {@link Log}. It holds the simulated log to the real one. */
+abstract class LogContract {
+    private LogFixture fixture;
+    private Log log;
+    private LogReader reader;
+
+    abstract LogFixture createFixture();
+
+    @BeforeEach
+    void openLog() {
+        fixture = createFixture();
+        log = fixture.openLog();
+        reader = log.openReader(LogReader.Purpose.INPUT);
+    }
+
+    @AfterEach
+    void closeLog() {
+        fixture.close();
+    }
+
+    @Test
+    void appendReturnsTheOffsetAtWhichTheRecordIsRead() {
+        TopicPartition control = fixture.topics.getControl();
+        assertThat(fixture.append(log, control, "a")).isZero();
+        assertThat(fixture.waitFor(log.append(control, encode("other"), null))).isEqualTo(1);
+        CursorProbe probe = new CursorProbe(reader, control, 0);
+        fixture.waitUntil(() -> probe.drain().offset() == 2);
+        assertThat(probe.values).containsExactly("a", null);
+        assertThat(probe.drain().leaderEpoch()).isNotNegative();
+        assertThat(probe.cursor.getEndOffset()).isEqualTo(2);
+        assertThat(fixture.waitFor(log.getOffsets(control))).isEqualTo(new OffsetRange(0, 2));
+    }
+
+    @Test
+    void emptyPartitionReportsItsPositionAndEndOffset() {
+        CursorProbe probe = new CursorProbe(reader, fixture.getInput(0), LogReader.EARLIEST);
+        fixture.waitUntil(() -> probe.drain().offset() == 0);
+        assertThat(probe.cursor.getEndOffset()).isZero();
+        assertThat(probe.values).isEmpty();
+    }
+
+    @Test
+    void commitReturnsChangelogOffsetsAndAMarkerFollowsEachTransaction() {
+        TransactionWriter writer = openWriter(UUID.randomUUID());
+        assertThat(fixture.waitFor(fixture.commit(writer, "1"))).containsExactly(0);
+        List<ProducerRecord<byte[], byte[]>> records = List.of(
+                createRecord(fixture.getChangelog(0), "2"),
+                createRecord(fixture.getChangelog(1), "x"),
+                createRecord(fixture.getChangelog(0), "3"));
+        assertThat(fixture.waitFor(writer.commit(List.of(), records))).containsExactly(2, 0, 3);
+        CursorProbe probe = new CursorProbe(reader, fixture.getChangelog(0), 0);
+        fixture.waitUntil(() -> probe.drain().offset() == 5);
+        assertThat(probe.values).containsExactly("1", "2", "3");
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1");
+    }
+
+    @Test
+    void openTransactionHidesLaterRecordsAndAbortedRecordsAreSkipped() {
+        TopicPartition input = fixture.getInput(0);
+        fixture.append(log, input, "before");
+        Runnable abort = fixture.beginForeignTransaction(createRecord(input, "aborted"));
+        fixture.append(log, input, "after");
+        CursorProbe probe = new CursorProbe(reader, input, 0);
+        fixture.waitUntil(() -> probe.drain().offset() > 0);
+        assertThat(probe.values).containsExactly("before");
+        assertThat(probe.cursor.getEndOffset()).isEqualTo(1);
+        assertThat(fixture.waitFor(log.getOffsets(input)).end()).isEqualTo(3);
+        abort.run();
+        fixture.waitUntil(() -> probe.drain().offset() == 4);
+        assertThat(probe.values).containsExactly("before", "after");
+    }
+
+    @Test
+    void fencedSessionNeverCommitsAgain() {
+        UUID sessionId = UUID.randomUUID();
+        TransactionWriter writer = openWriter(sessionId);
+        fixture.waitFor(fixture.commit(writer, "1"));
+        Log successor = fixture.openLog();
+        List.of(successor.fence(sessionId), successor.fence(sessionId), log.fence(sessionId))
+                .forEach(fixture::waitFor);
+        for (String value : List.of("2", "3")) {
+            assertThatThrownBy(() -> fixture.waitFor(fixture.commit(writer, value)))
+                    .isInstanceOf(LogException.class);
+        }
+        assertThat(fixture.readThroughBarrier(successor, fixture.getChangelog(0)))
+                .containsExactly("1");
+        assertThat(fixture.readThroughBarrier(successor, fixture.getOutput(0))).containsExactly("1");
+    }
+
+    @Test
+    void fenceDuringACommitDecidesItAtomically() {
+        for (int round = 0; round < 10; round++) {
+            UUID sessionId = UUID.randomUUID();
+            String value = "round-" + round;
+            CompletableFuture<long[]> commit = fixture.commit(openWriter(sessionId), value);
+            for (int i = 0; i < round; i++) {
+                fixture.waitFor(log.getOffsets(fixture.getInput(0)));
+            }
+            fixture.waitFor(log.fence(sessionId));
+            List<String> changelog = fixture.readThroughBarrier(log, fixture.getChangelog(0));
+            fixture.waitUntil(commit::isDone);
+            assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).isEqualTo(changelog);
+            assertThat(changelog.contains(value) || commit.isCompletedExceptionally())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void oversizedRecordFailsTheWholeCommit() {
+        UUID sessionId = UUID.randomUUID();
+        TransactionWriter writer = openWriter(sessionId);
+        String output = fixture.getOutput(0).topic();
+        int limitBytes = fixture.waitFor(log.describeTopics(List.of(output)))
+                .topics()
+                .get(output)
+                .maxRecordBytes();
+        Function<Integer, CompletableFuture<long[]>> commitRandomValue = sizeBytes -> {
+            byte[] value = new byte[sizeBytes];
+            new Random(1).nextBytes(value);
+            return writer.commit(
+                    List.of(new ProducerRecord<>(output, 0, null, value)),
+                    List.of(createRecord(fixture.getChangelog(0), "size " + sizeBytes)));
+        };
+        fixture.waitFor(commitRandomValue.apply(limitBytes));
+        assertThatThrownBy(() -> fixture.waitFor(commitRandomValue.apply(limitBytes * 2)))
+                .isInstanceOf(LogException.class);
+        fixture.waitFor(log.fence(sessionId));
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("size " + limitBytes);
+    }
+
+    @Test
+    void positionOutsideTheLogFailsOnlyItsCursor() {
+        for (int partition = 0; partition < 3; partition++) {
+            fixture.append(log, fixture.getChangelog(partition), "a");
+            fixture.append(log, fixture.getChangelog(partition), "b");
+            fixture.waitFor(log.deleteRecords(fixture.getChangelog(partition), 1));
+        }
+        assertThat(fixture.waitFor(log.getOffsets(fixture.getChangelog(0)))).isEqualTo(new OffsetRange(1, 2));
+        List<CursorProbe> lost = List.of(
+                new CursorProbe(reader, fixture.getChangelog(0), 0),
+                new CursorProbe(reader, fixture.getChangelog(1), 3),
+                new CursorProbe(reader, fixture.getChangelog(3), new InputPosition(7, 0)));
+        CursorProbe intact = new CursorProbe(reader, fixture.getChangelog(2), LogReader.EARLIEST);
+        for (CursorProbe probe : lost) {
+            assertThatThrownBy(() -> fixture.waitUntil(() -> probe.drain() == null))
+                    .isInstanceOf(PositionLostException.class);
+        }
+        fixture.waitUntil(() -> intact.drain().offset() == 2);
+        assertThat(intact.values).containsExactly("b");
+    }
+
+    @Test
+    void reopenedCursorStartsAtItsOwnPosition() {
+        TopicPartition input = fixture.getInput(0);
+        List<String> values = List.of("a", "b", "c");
+        values.forEach(value -> fixture.append(log, input, value));
+        for (int start : List.of(2, 0, 1, 1)) {
+            new CursorProbe(reader, input, 0).cursor.close();
+            CursorProbe probe = new CursorProbe(reader, input, new InputPosition(start, start == 0 ? -1 : 0));
+            fixture.waitUntil(() -> probe.drain().offset() == 3);
+            assertThat(probe.values).isEqualTo(values.subList(start, 3));
+            probe.cursor.close();
+        }
+    }
+
+    @Test
+    void cursorThatIsNotPolledDoesNotDelayOthersAndLosesNothing() {
+        List<String> values =
+                IntStream.range(0, 40).mapToObj(i -> i + "x".repeat(400_000)).toList();
+        TransactionWriter writer = openWriter(UUID.randomUUID());
+        fixture.waitFor(writer.commit(
+                List.of(),
+                values.stream()
+                        .map(value -> createRecord(fixture.getChangelog(0), value))
+                        .toList()));
+        CursorProbe idle = new CursorProbe(reader, fixture.getChangelog(0), 0);
+        CursorProbe active = new CursorProbe(reader, fixture.getChangelog(1), 0);
+        for (int i = 0; i < 10; i++) {
+            long offset = fixture.append(log, fixture.getChangelog(1), "a");
+            fixture.waitUntil(() -> active.drain().offset() > offset);
+        }
+        fixture.waitUntil(() -> idle.drain().offset() > values.size());
+        assertThat(idle.values.equals(values)).isTrue();
+    }
+
+    @Test
+    void describeTopicsOmitsAbsentTopics() {
+        String changelog = fixture.topics.getChangelog();
+        LogDescription description = fixture.waitFor(log.describeTopics(List.of(changelog, "absent")));
+        assertThat(description.topics()).containsOnlyKeys(changelog);
+        assertThat(description.topics().get(changelog).getPartitionCount()).isEqualTo(PARTITION_COUNT);
+        assertThat(fixture.waitFor(fixture.openLog().describeTopics(List.of(changelog))))
+                .isEqualTo(description);
+        assertThat(fixture.waitFor(log.findUnsafeSettings())).isEmpty();
+    }
+
+    @Test
+    void closedWriterRefusesCommits() {
+        TransactionWriter writer = openWriter(UUID.randomUUID());
+        writer.close();
+        assertThatThrownBy(() -> fixture.waitFor(fixture.commit(writer, "1"))).isInstanceOf(LogException.class);
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).isEmpty();
+    }
+
+    private TransactionWriter openWriter(UUID sessionId) {
+        return fixture.waitFor(log.openWriter(sessionId));
+    }
+}

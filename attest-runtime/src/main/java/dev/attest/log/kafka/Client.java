@@ -1,0 +1,6 @@
+package dev.attest.log.kafka;
+
+/** A reader, writer or appender, which its log closes. */
+interface Client {
+    void close();
+}

@@ -1,0 +1,98 @@
+package dev.attest.log.kafka;
+
+import dev.attest.log.Log;
+import dev.attest.log.LogException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaFuture;
+
+/** Adapts the futures and threads of Kafka clients to the contract of {@link Log}. */
+final class Futures {
+    private Futures() {}
+
+    /** Returns a future that fails with a {@link LogException} which names {@code operation} and the cause. */
+    static <T> CompletableFuture<T> translate(String operation, Supplier<? extends CompletionStage<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        try {
+            call.get().whenComplete((value, error) -> {
+                if (error == null) {
+                    result.complete(value);
+                } else {
+                    result.completeExceptionally(createFailure(operation, error));
+                }
+            });
+        } catch (RuntimeException e) {
+            result.completeExceptionally(createFailure(operation, e));
+        }
+        return result;
+    }
+
+    static <T> CompletableFuture<T> adapt(KafkaFuture<T> future) {
+        return future.toCompletionStage().toCompletableFuture();
+    }
+
+    /** Returns a future that is empty if {@code future} fails with one of {@code errorTypes}. */
+    static <T> CompletableFuture<Optional<T>> tolerate(KafkaFuture<T> future, Class<?>... errorTypes) {
+        return adapt(future).handle((value, error) -> {
+            if (error != null && Arrays.stream(errorTypes).noneMatch(type -> type.isInstance(unwrap(error)))) {
+                throw new CompletionException(unwrap(error));
+            }
+            return Optional.ofNullable(value);
+        });
+    }
+
+    /** Returns the values of those {@code futures} that have one, by key. */
+    static <K, V> CompletableFuture<NavigableMap<K, V>> collect(Map<K, CompletableFuture<Optional<V>>> futures) {
+        return CompletableFuture.allOf(futures.values().toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> {
+                    NavigableMap<K, V> values = new TreeMap<>();
+                    futures.forEach((key, future) -> future.join().ifPresent(value -> values.put(key, value)));
+                    return values;
+                });
+    }
+
+    static CompletableFuture<Void> delay(long delayMs) {
+        return CompletableFuture.runAsync(
+                () -> {}, CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run));
+    }
+
+    static LogException createFailure(String operation, Throwable error) {
+        Throwable cause = unwrap(error);
+        return new LogException("Cannot " + operation + ": " + describe(cause), cause);
+    }
+
+    /** Kafka clients often put the reason in the innermost cause only. */
+    static String describe(Throwable error) {
+        Throwable root = error;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        return error.getCause() == null ? error.toString() : error.getMessage() + " (" + root + ")";
+    }
+
+    static Throwable unwrap(Throwable error) {
+        boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
+        return isWrapper && error.getCause() != null ? unwrap(error.getCause()) : error;
+    }
+
+    static Thread createThread(String name, Runnable task) {
+        Thread thread = new Thread(task, "attest-" + name);
+        thread.setDaemon(true);
+        return thread;
+    }
+
+    static ExecutorService createExecutor(String name) {
+        return Executors.newSingleThreadExecutor(task -> createThread(name, task));
+    }
+}

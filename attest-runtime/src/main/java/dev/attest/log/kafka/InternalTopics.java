@@ -1,0 +1,110 @@
+package dev.attest.log.kafka;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.config.KafkaScope;
+import dev.attest.log.Topics;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+
+/** The partitions, replicas and settings of the topics that an application creates. */
+final class InternalTopics {
+    static final NavigableMap<String, String> UNLIMITED_RETENTION = Collections.unmodifiableNavigableMap(
+            new TreeMap<>(Map.of("cleanup.policy", "delete", "retention.ms", "-1", "retention.bytes", "-1")));
+
+    /** A worker reads the control topic from its start again after 10 minutes without progress. */
+    static final long TOMBSTONE_RETENTION_MS = 3_600_000;
+
+    /** {@code deleteRecords} frees whole segments only. */
+    private static final String SEGMENT_BYTES = String.valueOf(64 << 20);
+
+    private final AttestConfig config;
+    private final Topics topics;
+    private final int taskCount;
+    private final TopicState template;
+
+    /** Takes replicas and durability from {@code template}, the first output topic. */
+    InternalTopics(AttestConfig config, Topics topics, int taskCount, TopicState template) {
+        this.config = config;
+        this.topics = topics;
+        this.taskCount = taskCount;
+        this.template = template;
+    }
+
+    List<NewTopic> listAll() {
+        List<NewTopic> all = new ArrayList<>();
+        // The broker's timestamps make these topics independent of the workers' clocks.
+        all.add(defineTaskTopic(topics.getChangelog(), Map.of("message.timestamp.type", "LogAppendTime")));
+        all.add(defineSinglePartitionTopic(
+                topics.getControl(),
+                Map.of(
+                        "cleanup.policy", "compact",
+                        "delete.retention.ms", String.valueOf(TOMBSTONE_RETENTION_MS),
+                        "min.cleanable.dirty.ratio", "0.1")));
+        all.add(defineSinglePartitionTopic(
+                topics.getHeartbeat(), Map.of("cleanup.policy", "delete", "retention.ms", "300000")));
+        String unlimited = String.valueOf(Long.MAX_VALUE);
+        for (String name : topics.managed()) {
+            all.add(defineTaskTopic(
+                    name,
+                    Map.of(
+                            "message.timestamp.type", "CreateTime",
+                            "message.timestamp.before.max.ms", unlimited,
+                            "message.timestamp.after.max.ms", unlimited)));
+        }
+        return all;
+    }
+
+    /** A transaction costs less the fewer brokers it touches, so a task's partitions share their leader. */
+    private NewTopic defineTaskTopic(String name, Map<String, String> settings) {
+        boolean copiesReplicas = template.getPartitionCount() == taskCount
+                && template.description().partitions().stream()
+                        .allMatch(partition -> partition.replicas().size() == getReplicationFactor());
+        NewTopic topic = copiesReplicas
+                ? new NewTopic(
+                        name,
+                        template.description().partitions().stream()
+                                .collect(Collectors.toMap(
+                                        TopicPartitionInfo::partition,
+                                        partition -> partition.replicas().stream()
+                                                .map(Node::id)
+                                                .toList())))
+                : new NewTopic(name, taskCount, getReplicationFactor());
+        Map<String, String> merged = createSettings(Map.of("segment.bytes", SEGMENT_BYTES));
+        merged.putAll(UNLIMITED_RETENTION);
+        merged.putAll(settings);
+        return topic.configs(merged);
+    }
+
+    private NewTopic defineSinglePartitionTopic(TopicPartition partition, Map<String, String> settings) {
+        Map<String, String> merged = createSettings(Map.of());
+        merged.keySet().removeIf(key -> key.startsWith("remote.") || key.startsWith("local."));
+        merged.putAll(Map.of("message.timestamp.type", "LogAppendTime", "segment.ms", "60000"));
+        merged.putAll(settings);
+        return new NewTopic(partition.topic(), 1, getReplicationFactor()).configs(merged);
+    }
+
+    private Map<String, String> createSettings(Map<String, String> defaults) {
+        Map<String, String> settings = new TreeMap<>(defaults);
+        settings.put("min.insync.replicas", String.valueOf(Math.min(2, getReplicationFactor())));
+        settings.put("unclean.leader.election.enable", "false");
+        if (template.getNumber("flush.messages") == 1) {
+            settings.put("flush.messages", "1");
+        }
+        config.getOverrides(KafkaScope.TOPIC).forEach((key, value) -> settings.put(key, value.toString()));
+        return settings;
+    }
+
+    private short getReplicationFactor() {
+        return (short)
+                (config.getReplicationFactor() > 0 ? config.getReplicationFactor() : template.getReplicationFactor());
+    }
+}
