@@ -23,6 +23,14 @@
       <artifactId>attest-harness</artifactId>
     </dependency>
     <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.attest</groupId>
       <artifactId>attest-cli</artifactId>
       <scope>test</scope>

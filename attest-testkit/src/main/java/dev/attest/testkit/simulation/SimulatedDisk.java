@@ -53,6 +53,10 @@ public final class SimulatedDisk {
         this.capacityBytes = capacityBytes;
     }
 
+    public synchronized boolean isCapacityLimited() {
+        return capacityBytes < Long.MAX_VALUE;
+    }
+
     public synchronized long getUsedBytes() {
         return collectFiles().values().stream().mapToLong(FileNode::getLength).sum();
     }
@@ -111,7 +115,7 @@ public final class SimulatedDisk {
     }
 
     long getFreeBytes() {
-        return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
+        return isCapacityLimited() ? Math.max(0, capacityBytes - getUsedBytes()) : capacityBytes;
     }
 
     int drawLength(int maximum) {

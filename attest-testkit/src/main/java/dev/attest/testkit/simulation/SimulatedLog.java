@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -29,6 +30,7 @@ public final class SimulatedLog implements Log {
     private final SimulatedConnection connection;
     private final Map<TopicPartition, List<Append>> queuedAppends = new HashMap<>();
     private final Set<Runnable> closeActions = new LinkedHashSet<>();
+    private BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener = (record, offset) -> {};
 
     SimulatedLog(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -38,6 +40,11 @@ public final class SimulatedLog implements Log {
     /** Returns the controls for this process's network faults, pauses and end. */
     public SimulatedConnection getConnection() {
         return connection;
+    }
+
+    /** Sets the observer of each {@link #append} that is confirmed to this process, and of its offset. */
+    public void setAppendListener(BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener) {
+        this.appendListener = appendListener;
     }
 
     /** Returns the number of cursors and writers that are not closed. */
@@ -126,6 +133,7 @@ public final class SimulatedLog implements Log {
             }
             for (int index = 0; index < batch.size(); index++) {
                 if (failure == null) {
+                    appendListener.accept(batch.get(index).record(), offsets.get(index));
                     batch.get(index).result().complete(offsets.get(index));
                 } else {
                     batch.get(index).result().completeExceptionally(failure);

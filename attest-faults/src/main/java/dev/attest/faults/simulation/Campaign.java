@@ -1,0 +1,130 @@
+package dev.attest.faults.simulation;
+
+import ch.qos.logback.classic.Level;
+import dev.attest.faults.simulation.history.Coverage;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs many seeds in parallel, or one with its trace, and reports the failures and what was reached. */
+@Command(name = "simulate", description = "Runs the seeded simulation. Exits with 1 if a seed fails.")
+public final class Campaign implements Callable<Integer> {
+    /** What a range of seeds reached, and the failure of each seed that failed. */
+    public record Result(Coverage coverage, SortedMap<Long, Throwable> failures) {}
+
+    private static final int MAX_MESSAGE_LENGTH = 400;
+
+    @Option(names = "--seed", description = "Replay this seed and print its events and the workers' log.")
+    private @Nullable Long seed;
+
+    @Option(names = "--first-seed", description = "The first seed of a campaign (default: ${DEFAULT-VALUE}).")
+    private long firstSeed = 1;
+
+    @Option(names = "--seeds", description = "Stop after this many seeds.")
+    private long seedCount = Long.MAX_VALUE;
+
+    @Option(names = "--crashes", description = "Stop after this many crashes (default: ${DEFAULT-VALUE}).")
+    private long crashCount = 1_000_000;
+
+    @Option(names = "--failures", description = "Stop after this many failed seeds (default: ${DEFAULT-VALUE}).")
+    private int failureCount = 20;
+
+    @Option(names = "--threads", description = "The number of seeds that run at once (default: all cores).")
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean isHelpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Campaign()).execute(arguments));
+    }
+
+    /** Runs the seeds from {@code firstSeed} on all cores, without the workers' log. */
+    public static Result runSeeds(long firstSeed, long seedCount) {
+        Campaign campaign = new Campaign();
+        campaign.firstSeed = firstSeed;
+        campaign.seedCount = seedCount;
+        return campaign.runCampaign();
+    }
+
+    /** Sets how much the simulated workers log. */
+    public static void setLogLevel(Level level) {
+        ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("dev.attest")).setLevel(level);
+    }
+
+    @Override
+    public Integer call() {
+        if (seed != null) {
+            setLogLevel(Level.INFO);
+            new Simulation(seed, System.out::println).run();
+            return 0;
+        }
+        long startNs = System.nanoTime();
+        Result result = runCampaign();
+        result.coverage()
+                .getCounts()
+                .forEach((name, count) -> System.out.printf(Locale.ROOT, "%,15d  %s%n", count, name));
+        result.failures().forEach((failedSeed, failure) -> {
+            String message =
+                    failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure.toString();
+            System.out.println("FAILED seed " + failedSeed + ": "
+                    + message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+        });
+        System.out.printf(
+                Locale.ROOT,
+                "%,d crashes and %d failed seeds in %d s%n",
+                result.coverage().getCrashCount(),
+                result.failures().size(),
+                Duration.ofNanos(System.nanoTime() - startNs).toSeconds());
+        return result.failures().isEmpty() ? 0 : 1;
+    }
+
+    private Result runCampaign() {
+        setLogLevel(Level.OFF);
+        Result result = new Result(new Coverage(), new TreeMap<>());
+        AtomicLong startedCount = new AtomicLong();
+        Runnable loop = () -> {
+            for (long index = startedCount.getAndIncrement();
+                    index < seedCount && !isFinished(result);
+                    index = startedCount.getAndIncrement()) {
+                runSeed(firstSeed + index, result);
+            }
+        };
+        Stream.generate(() -> CompletableFuture.runAsync(loop, action -> new Thread(action).start()))
+                .limit(threadCount)
+                .toList()
+                .forEach(CompletableFuture::join);
+        return result;
+    }
+
+    private synchronized boolean isFinished(Result result) {
+        return result.coverage().getCrashCount() >= crashCount
+                || result.failures().size() >= failureCount;
+    }
+
+    private void runSeed(long currentSeed, Result result) {
+        try {
+            Coverage coverage = new Simulation(currentSeed, null).run();
+            synchronized (this) {
+                result.coverage().addAll(coverage);
+            }
+        } catch (RuntimeException | AssertionError e) {
+            synchronized (this) {
+                result.failures().put(currentSeed, e);
+            }
+        }
+    }
+}

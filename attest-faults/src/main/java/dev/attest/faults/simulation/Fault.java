@@ -1,0 +1,61 @@
+package dev.attest.faults.simulation;
+
+import java.util.function.BiConsumer;
+
+/** The faults that leave the log intact. Under any mix of them, every promise holds and processing resumes afterwards. */
+enum Fault {
+    KILL(4, true, (faults, machine) -> machine.crash(false)),
+    POWER_LOSS(4, true, (faults, machine) -> machine.crash(true)),
+    CRASH_OF_ALL(1, true, (faults, machine) -> faults.processes().crashAll()),
+    CRASH_AFTER_TRANSITION(4, true, (faults, machine) -> faults.processes().crashAfterTransition(machine)),
+    CRASH_IN_DISK_OPERATION(6, true, (faults, machine) -> faults.disks().crashInOperation(machine)),
+    GRACEFUL_STOP(2, true, (faults, machine) -> faults.processes().stopGracefully(machine)),
+    SCALE_OUT(1, false, (faults, machine) -> faults.processes().scaleOut()),
+    SCALE_IN(1, false, (faults, machine) -> faults.processes().scaleIn(machine)),
+    PROCESS_PAUSE(3, true, (faults, machine) -> faults.processes().pauseProcess(machine)),
+    THREAD_PAUSE(3, true, (faults, machine) -> faults.processes().pauseThread(machine)),
+    PAUSE_AFTER_TRANSITION(3, true, (faults, machine) -> faults.processes().pauseAfterTransition(machine)),
+    CLOCK_JUMP(1, true, (faults, machine) -> faults.processes().jumpClock(machine)),
+    NETWORK_PARTITION(3, true, (faults, machine) -> faults.network().partitionWorker(machine)),
+    LOST_MESSAGES(2, true, (faults, machine) -> faults.network().loseMessages(machine)),
+    SLOW_NETWORK(1, true, (faults, machine) -> faults.network().delayMessages(machine)),
+    LEADER_OUTAGE(2, true, (faults, machine) -> faults.network().removeLeaders()),
+    OPEN_CHANGELOG_TRANSACTION(1, true, (faults, machine) -> faults.network().holdChangelogTransaction()),
+    CONTROL_COMPACTION(2, true, (faults, machine) -> faults.network().compactControl()),
+    CONFLICTING_PLACEMENT(4, true, (faults, machine) -> faults.network().appendConflictingPlacement()),
+    DISK_ERROR(2, true, (faults, machine) -> faults.disks().failOperations(machine)),
+    FULL_DISK(1, true, (faults, machine) -> faults.disks().fillDisk(machine)),
+    DAMAGED_FILE(2, false, (faults, machine) -> faults.disks().damageFile(machine)),
+    OLD_DISK(1, false, (faults, machine) -> faults.disks().rollBackLater(machine)),
+    CLONED_DISK(1, false, (faults, machine) -> faults.disks().cloneDisk(machine)),
+    LOST_DISK(1, false, (faults, machine) -> faults.disks().loseDisk(machine));
+
+    /** The injectors of one simulation. */
+    record Injectors(ProcessFaults processes, NetworkFaults network, DiskFaults disks) {}
+
+    private final int weight;
+    private final boolean keepsEvidence;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The lambdas capture nothing.
+    private final BiConsumer<Injectors, Machine> action;
+
+    Fault(int weight, boolean keepsEvidence, BiConsumer<Injectors, Machine> action) {
+        this.weight = weight;
+        this.keepsEvidence = keepsEvidence;
+        this.action = action;
+    }
+
+    /** Returns the relative frequency. */
+    int getWeight() {
+        return weight;
+    }
+
+    /** Returns whether every worker keeps a disk with its checkpoints, which the detection of log damage depends on. */
+    boolean keepsEvidence() {
+        return keepsEvidence;
+    }
+
+    void inject(Injectors injectors, Machine machine) {
+        action.accept(injectors, machine);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** Appends skewed bursts of input, some in transactions that stay open for a while and some of which abort. */
+final class InputProducer {
+    private static final int MAX_BURST_SIZE = 30;
+    private static final long MAX_TRANSACTION_MS = 500;
+
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final Set<SimulatedTransaction> openTransactions = new HashSet<>();
+    private long maxGapMs;
+    private long generation;
+
+    InputProducer(Environment environment) {
+        this.environment = environment;
+        scheduler = environment.scheduler();
+    }
+
+    /** Appends bursts until {@link #stop}, with gaps of up to {@code maxGapMs}. */
+    void start(long maxGapMs) {
+        this.maxGapMs = maxGapMs;
+        scheduleBurst(++generation);
+    }
+
+    void stop() {
+        generation++;
+    }
+
+    boolean hasOpenTransaction() {
+        return !openTransactions.isEmpty();
+    }
+
+    /** Appends one record to every task's input. */
+    void appendToAll() {
+        for (int partition = 0; partition < environment.scenario().taskCount(); partition++) {
+            environment.cluster().append(createInput(partition));
+        }
+    }
+
+    private void scheduleBurst(long burstGeneration) {
+        scheduler.schedule(scheduler.getRandom().nextLong(maxGapMs), () -> {
+            if (burstGeneration == generation) {
+                appendBurst();
+                scheduleBurst(burstGeneration);
+            }
+        });
+    }
+
+    private void appendBurst() {
+        List<ProducerRecord<byte[], byte[]>> records = Stream.generate(
+                        () -> createInput(Math.min(environment.drawPartition(), environment.drawPartition())))
+                .limit(1 + scheduler.drawLogUniform(MAX_BURST_SIZE))
+                .toList();
+        if (scheduler.drawChance(0.8)) {
+            records.forEach(environment.cluster()::append);
+            return;
+        }
+        SimulatedTransaction transaction = environment.cluster().beginTransaction();
+        records.forEach(transaction::append);
+        openTransactions.add(transaction);
+        scheduler.schedule(scheduler.drawLogUniform(MAX_TRANSACTION_MS), () -> {
+            openTransactions.remove(transaction);
+            if (scheduler.drawChance(0.4)) {
+                transaction.abort();
+            } else {
+                transaction.commit();
+            }
+        });
+    }
+
+    private ProducerRecord<byte[], byte[]> createInput(int partition) {
+        long eventTimeMs = Workload.START_TIME_MS
+                + scheduler.getMonotonicMs() * environment.scenario().eventTimeRate();
+        return environment.workload().createInput(partition, eventTimeMs);
+    }
+}

@@ -1,0 +1,91 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.invariant.ExactlyOnce;
+import dev.attest.faults.simulation.invariant.Invariant;
+import dev.attest.log.Topics;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecordDecoder;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what the brokers commit into events and history. */
+final class LogObserver implements SimulatedCluster.Listener {
+    private final Environment environment;
+    private final History history;
+
+    LogObserver(Environment environment, History history) {
+        this.environment = environment;
+        this.history = history;
+    }
+
+    @Override
+    public void onCommit(@Nullable UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {
+        Topics topics = environment.getTopics();
+        try {
+            if (sessionId != null) {
+                recordTransaction(records);
+            }
+            for (ConsumerRecord<byte[], byte[]> record : records) {
+                if (topics.inputs().contains(record.topic())) {
+                    history.addInput(record);
+                } else if (record.topic().equals(topics.getControl().topic())) {
+                    recordControl(record);
+                }
+            }
+        } catch (AssertionError | RuntimeException e) {
+            environment
+                    .recorder()
+                    .recordViolation(ExactlyOnce.class.getSimpleName(), String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private void recordControl(ConsumerRecord<byte[], byte[]> record) {
+        ControlRecord value = record.value() == null ? null : ControlCodec.decodeValue(record.value());
+        if (!(value instanceof ControlRecord.Beacon)) {
+            String key = new String(record.key(), StandardCharsets.UTF_8);
+            environment.recorder().record(new Event.ControlAppended(record.offset(), key, value));
+        }
+    }
+
+    private void recordTransaction(List<ConsumerRecord<byte[], byte[]>> records) {
+        Map<Integer, CommitRecordDecoder> decoders = new HashMap<>();
+        SortedMap<Integer, CommitPoint> commits = new TreeMap<>();
+        Map<Integer, List<ConsumerRecord<byte[], byte[]>>> outputs = new HashMap<>();
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            if (record.topic().equals(environment.getTopics().getChangelog())) {
+                CommitRecordDecoder.Decoded decoded = decoders.computeIfAbsent(
+                                record.partition(), key -> new CommitRecordDecoder())
+                        .addPart(record.offset(), record.value());
+                if (decoded != null) {
+                    CommitPoint commit = new CommitPoint(decoded.record().getHeader(), decoded.offset());
+                    Invariant.require(
+                            commits.put(record.partition(), commit) == null,
+                            () -> "a transaction has two commit records of task " + record.partition());
+                }
+            } else {
+                outputs.computeIfAbsent(environment.workload().getSourcePartition(record), key -> new ArrayList<>())
+                        .add(record);
+            }
+        }
+        Invariant.require(
+                commits.keySet().containsAll(outputs.keySet()),
+                () -> "a transaction has outputs of tasks " + outputs.keySet() + " but commit records of "
+                        + commits.keySet());
+        commits.forEach((partition, commit) -> environment
+                .recorder()
+                .record(new Event.Committed(partition, commit, outputs.getOrDefault(partition, List.of()))));
+    }
+}

@@ -1,0 +1,107 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.WorkerId;
+import dev.attest.log.LogDescription;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransaction;
+import dev.attest.worker.WorkerStatus;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** Faults between the workers and the brokers, and what other clients and the brokers may do to an intact log. */
+record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedule) {
+    private static final long MAX_SLOW_LATENCY_MS = 2_000;
+
+    void partitionWorker(Machine machine) {
+        int directions = getScheduler().getRandom().nextInt(1, 4);
+        FaultSchedule.applyToProcess(machine, process -> {
+            process.getConnection().setBlocked((directions & 1) != 0, (directions & 2) != 0);
+            schedule.undoLater(() -> process.getConnection().setBlocked(false, false));
+        });
+    }
+
+    void loseMessages(Machine machine) {
+        FaultSchedule.applyToProcess(machine, process -> {
+            process.getConnection()
+                    .setLossProbability(getScheduler().getRandom().nextDouble(0.5));
+            schedule.undoLater(() -> process.getConnection().setLossProbability(0));
+        });
+    }
+
+    void delayMessages(Machine machine) {
+        FaultSchedule.applyToProcess(machine, process -> {
+            process.getConnection().setMaxLatencyMs(getScheduler().getRandom().nextLong(MAX_SLOW_LATENCY_MS));
+            schedule.undoLater(() -> process.getConnection()
+                    .setMaxLatencyMs(environment.scenario().maxLatencyMs()));
+        });
+    }
+
+    /** Takes the leader from a few partitions, from a third of them as a dead broker does, or from all. */
+    void removeLeaders() {
+        double probability = getScheduler().drawElement(List.of(0.1, 0.1, 0.33, 1.0));
+        LogDescription description =
+                environment.cluster().describeTopics(environment.getTopics().listAll());
+        description.topics().forEach((name, topic) -> {
+            for (int index = 0; index < topic.getPartitionCount(); index++) {
+                if (getScheduler().drawChance(probability)) {
+                    SimulatedPartition partition = environment.getPartition(name, index);
+                    partition.beginOutage();
+                    schedule.undoLater(partition::endOutage);
+                }
+            }
+        });
+    }
+
+    /** Holds the last stable offset of a changelog partition below later commits. */
+    void holdChangelogTransaction() {
+        SimulatedTransaction transaction = environment.cluster().beginTransaction();
+        transaction.append(new ProducerRecord<>(
+                environment.getTopics().getChangelog(), environment.drawPartition(), null, new byte[1]));
+        schedule.undoLater(transaction::abort);
+    }
+
+    /** Tombstones outlast every reader's lag, as the topic's retention ensures; they go when there is no reader. */
+    void compactControl() {
+        SimulatedPartition control =
+                environment.cluster().getPartition(environment.getTopics().getControl());
+        long end = control.getOffsets().end();
+        control.compact(
+                end - getScheduler().drawLogUniform(end), fleet.listProcesses().isEmpty() ? 0 : Long.MAX_VALUE);
+    }
+
+    /** Acts as a second coordinator with an arbitrary view: any owner, any standbys, any claims revoked. */
+    void appendConflictingPlacement() {
+        List<WorkerId> workers =
+                fleet.listStatuses().stream().map(WorkerStatus::id).toList();
+        if (workers.isEmpty()) {
+            return;
+        }
+        TopicPartition control = environment.getTopics().getControl();
+        int partition = environment.drawPartition();
+        WorkerId owner = getScheduler().drawElement(workers);
+        List<Long> revokedClaims = environment.cluster().getPartition(control).readCommitted(0).stream()
+                .filter(record -> record.value() != null
+                        && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Claim claim
+                        && claim.partition() == partition
+                        && getScheduler().drawChance(0.9))
+                .map(ConsumerRecord::offset)
+                .toList();
+        List<WorkerId> standbys = workers.stream()
+                .filter(worker -> !worker.equals(owner) && getScheduler().drawChance(0.5))
+                .toList();
+        ControlRecord placement = new ControlRecord.Placement(partition, owner, standbys, revokedClaims);
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        control.topic(), 0, ControlCodec.encodeKey(placement), ControlCodec.encodeValue(placement)));
+    }
+
+    private Scheduler getScheduler() {
+        return environment.scheduler();
+    }
+}

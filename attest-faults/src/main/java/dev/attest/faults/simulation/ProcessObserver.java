@@ -1,0 +1,111 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.faults.simulation.history.Copy;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.store.TaskStore;
+import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
+import dev.attest.task.WorkerListener;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** Turns what one worker process reports and appends into events. */
+final class ProcessObserver implements WorkerListener {
+    private final String workerName;
+    private final StateDisk disk;
+    private final Environment environment;
+    private final Map<Integer, Long> claimOffsets = new HashMap<>();
+    private Runnable trigger = () -> {};
+    private String wipeReason = "";
+    private boolean hasHadDiskFault;
+    private long beaconOffset = -1;
+
+    ProcessObserver(String workerName, StateDisk disk, Environment environment) {
+        this.workerName = workerName;
+        this.disk = disk;
+        this.environment = environment;
+        hasHadDiskFault = !disk.damagedPartitions().isEmpty() || disk.device().isCapacityLimited();
+    }
+
+    Copy getCopy(int partition) {
+        return new Copy(workerName, partition, disk);
+    }
+
+    String getWipeReason() {
+        return wipeReason;
+    }
+
+    void markDiskFault() {
+        hasHadDiskFault = true;
+    }
+
+    /** Runs {@code action} at each later phase transition, wipe and claim, where the narrow races are. */
+    void setTrigger(Runnable action) {
+        trigger = action;
+    }
+
+    void record(Event event) {
+        environment.recorder().record(event);
+    }
+
+    void onAppended(ProducerRecord<byte[], byte[]> record, long offset) {
+        if (record.value() != null
+                && record.topic().equals(environment.getTopics().getControl().topic())) {
+            ControlRecord value = ControlCodec.decodeValue(record.value());
+            if (value instanceof ControlRecord.Claim claim) {
+                claimOffsets.put(claim.partition(), offset);
+                trigger.run();
+            } else if (value instanceof ControlRecord.Beacon) {
+                noteOtherCoordinator(offset);
+            }
+        }
+    }
+
+    /** Counts a beacon of another worker between two of this one. */
+    private void noteOtherCoordinator(long offset) {
+        if (beaconOffset >= 0
+                && environment
+                        .cluster()
+                        .getPartition(environment.getTopics().getControl())
+                        .readCommitted(beaconOffset + 1)
+                        .stream()
+                        .anyMatch(other -> other.offset() < offset
+                                && other.value() != null
+                                && ControlCodec.decodeValue(other.value()) instanceof ControlRecord.Beacon)) {
+            environment.recorder().note("two coordinators", workerName);
+        }
+        beaconOffset = offset;
+    }
+
+    @Override
+    public void onTransition(int partition, PhaseName from, PhaseName to) {
+        record(new Event.Transitioned(getCopy(partition), from, to));
+        trigger.run();
+    }
+
+    @Override
+    public void onVerdict(int partition, Verdict verdict) {
+        record(new Event.VerdictGiven(getCopy(partition), verdict, hasHadDiskFault));
+    }
+
+    @Override
+    public void onVerified(int partition, TaskStore store) {
+        record(new Event.Verified(getCopy(partition), claimOffsets.getOrDefault(partition, -1L), store));
+    }
+
+    @Override
+    public void onWipe(int partition, String reason) {
+        wipeReason = reason;
+        trigger.run();
+    }
+
+    @Override
+    public void onSessionEnd(UUID sessionId, String reason) {
+        environment.recorder().note("session ended", workerName + ": " + reason);
+    }
+}

@@ -1,0 +1,116 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.StoreOptions;
+import dev.attest.testkit.simulation.Scheduler;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration that a seed selects. Each seed enables only some faults, so that the rare ones are not always
+ * masked by the frequent ones.
+ *
+ * @param maxThreadDelayMs the longest time for which a runnable thread waits for a processor
+ * @param maxJobDelayMs the longest time for which a background job of the store waits
+ * @param eventTimeRate the event time that passes per unit of virtual time
+ * @param logDamage the damage that ends the run, or null for a run that ends with full recovery
+ */
+record Scenario(
+        int taskCount,
+        int workerCount,
+        int zoneCount,
+        WorkerSettings settings,
+        StoreOptions storeOptions,
+        int maxRecordBytes,
+        long maxLatencyMs,
+        long maxMarkerDelayMs,
+        long transactionTimeoutMs,
+        long maxThreadDelayMs,
+        long maxJobDelayMs,
+        long maxInputGapMs,
+        long eventTimeRate,
+        long faultPeriodMs,
+        long meanFaultGapMs,
+        long maxFaultDurationMs,
+        List<Fault> faults,
+        @Nullable LogDamage logDamage) {
+    static final int MAX_WORKER_COUNT = 6;
+
+    static Scenario draw(Scheduler scheduler) {
+        SplittableRandom random = scheduler.getRandom();
+        LogDamage logDamage = scheduler.drawChance(0.15) ? scheduler.drawElement(List.of(LogDamage.values())) : null;
+        int workerCount = random.nextInt(1, 5);
+        double faultProbability = random.nextDouble(0.1, 0.9);
+        List<Fault> faults = Stream.of(Fault.values())
+                .filter(fault -> scheduler.drawChance(faultProbability) || fault == Fault.KILL)
+                .filter(fault -> logDamage == null || fault.keepsEvidence())
+                .toList();
+        return new Scenario(
+                random.nextInt(1, 7),
+                workerCount,
+                random.nextInt(3),
+                drawSettings(scheduler, logDamage == null ? random.nextInt(3) : workerCount - 1),
+                drawStoreOptions(scheduler),
+                scheduler.drawElement(List.of(600, 2_000, 1 << 20)),
+                scheduler.drawElement(List.of(0L, 2L, 10L, 30L)),
+                scheduler.drawElement(List.of(0L, 5L, 50L, 400L)),
+                scheduler.drawElement(List.of(2_000L, 10_000L)),
+                scheduler.drawElement(List.of(0L, 2L, 20L)),
+                scheduler.drawElement(List.of(0L, 10L, 300L)),
+                scheduler.drawElement(List.of(100L, 300L, 1_000L)),
+                scheduler.drawElement(List.of(1L, 1L, 5L, 30L)),
+                random.nextLong(5_000, 40_000),
+                scheduler.drawElement(List.of(50L, 150L, 400L, 1_500L)),
+                scheduler.drawElement(List.of(300L, 3_000L, 15_000L)),
+                faults,
+                logDamage);
+    }
+
+    WorkerSettings createSettings(String workerName, int machineIndex) {
+        return new WorkerSettings(
+                settings.applicationId(),
+                workerName,
+                zoneCount == 0 ? "" : "zone-" + machineIndex % (zoneCount + 1),
+                settings.threadCount(),
+                settings.standbyCount(),
+                settings.commitIntervalMs(),
+                settings.writeBufferBytes(),
+                settings.heartbeatIntervalMs(),
+                settings.failureTimeoutMs(),
+                settings.progressTimeoutMs(),
+                settings.truncationDelayMs(),
+                settings.logCheckIntervalMs());
+    }
+
+    private static WorkerSettings drawSettings(Scheduler scheduler, int standbyCount) {
+        long heartbeatIntervalMs = scheduler.drawElement(List.of(100L, 200L));
+        return new WorkerSettings(
+                Workload.APPLICATION_ID,
+                "",
+                "",
+                scheduler.getRandom().nextInt(1, 4),
+                standbyCount,
+                scheduler.drawElement(List.of(10L, 100L, 100L, 400L)),
+                scheduler.drawElement(List.of(500L, 5_000L, 1L << 20)),
+                heartbeatIntervalMs,
+                5 * heartbeatIntervalMs,
+                scheduler.drawElement(List.of(3_000L, 10_000L)),
+                scheduler.drawElement(List.of(0L, 500L, 5_000L, 3_600_000L)),
+                scheduler.drawElement(List.of(1_000L, 30_000L)));
+    }
+
+    private static StoreOptions drawStoreOptions(Scheduler scheduler) {
+        return new StoreOptions(
+                scheduler.drawElement(List.of(32L << 10, 256L << 10, 4L << 20)),
+                scheduler.drawElement(List.of(200L, 2_000L, 20_000L)),
+                scheduler.drawElement(List.of(100L, 500L, 5_000L)),
+                scheduler.drawElement(List.of(256L << 10, 64L << 20)),
+                scheduler.getRandom().nextInt(1, 3),
+                scheduler.drawElement(List.of(0L, 16L << 10)),
+                scheduler.getRandom().nextInt(2, 5),
+                scheduler.drawElement(List.of(1L, 512L, 10_000L)));
+    }
+}

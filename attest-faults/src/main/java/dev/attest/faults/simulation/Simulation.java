@@ -1,0 +1,236 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.history.Coverage;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.invariant.ChangelogSufficesForRebuild;
+import dev.attest.faults.simulation.invariant.DiskHoldsNoUncommittedId;
+import dev.attest.faults.simulation.invariant.EvidenceIsTrue;
+import dev.attest.faults.simulation.invariant.ExactlyOnce;
+import dev.attest.faults.simulation.invariant.FilesSurviveLogDamage;
+import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
+import dev.attest.faults.simulation.invariant.IntactDiskIsNotRebuilt;
+import dev.attest.faults.simulation.invariant.OldInstanceNeverCommits;
+import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
+import dev.attest.faults.simulation.invariant.StoreReceivesOnlyCommittedRecords;
+import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
+import dev.attest.faults.simulation.workload.OrdersWorkload;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.log.Topics;
+import dev.attest.store.CommitPoint;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.worker.WorkerStatus;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of production workers under the faults that a seed selects. Invariants are checked after every event. The run
+ * ends with a recovery that must complete, or with damage to the log that must halt the affected tasks.
+ */
+public final class Simulation {
+    private static final long RECOVERY_TIMEOUT_MS = 300_000;
+    private static final long STABLE_PERIOD_MS = 15_000;
+    private static final long POLL_INTERVAL_MS = 250;
+    private static final long RECOVERY_INPUT_GAP_MS = 2_000;
+    private static final long IDLE_PERIOD_MS = 1_000;
+    private static final long MAX_IDLE_STEP_COUNT = 300;
+
+    private final Scheduler scheduler;
+    private final Scenario scenario;
+    private final Coverage coverage = new Coverage();
+    private final Recorder recorder;
+    private final Environment environment;
+    private final History history;
+    private final InputProducer producer;
+    private final Fleet fleet;
+    private final FaultSchedule faults;
+    private long lastControlChangeMs;
+
+    /** {@code trace} receives one line per event. */
+    public Simulation(long seed, @Nullable Consumer<String> trace) {
+        scheduler = new Scheduler(seed);
+        scenario = Scenario.draw(scheduler);
+        recorder = new Recorder(scheduler, coverage, trace);
+        Workload workload = scheduler.drawChance(0.6) ? new PaymentsWorkload(scheduler) : new OrdersWorkload(scheduler);
+        environment = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder);
+        history = new History(workload, scenario.taskCount());
+        producer = new InputProducer(environment);
+        fleet = Fleet.start(environment);
+        faults = new FaultSchedule(environment, fleet);
+        createTopics();
+        addInvariants();
+    }
+
+    /** Runs to the end and returns what was reached, or throws {@link AssertionError} with the violated property. */
+    public Coverage run() {
+        recorder.note("runs", scenario.toString());
+        producer.start(scenario.maxInputGapMs());
+        runFaults(scenario.faults(), scenario.faultPeriodMs());
+        awaitRecovery();
+        if (scenario.logDamage() != null) {
+            awaitHalt(scenario.logDamage());
+        } else if (scheduler.drawChance(0.5)) {
+            recorder.note("final rebuild", "every disk is lost");
+            fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
+            producer.appendToAll();
+            awaitResults();
+        }
+        coverage.add("virtual seconds", scheduler.getMonotonicMs() / 1000);
+        return coverage;
+    }
+
+    private void createTopics() {
+        SimulatedCluster cluster = environment.cluster();
+        Topics topics = environment.getTopics();
+        cluster.createTopics(topics, scenario.taskCount(), 1 << 20);
+        cluster.createTopic(topics.getChangelog(), scenario.taskCount(), scenario.maxRecordBytes());
+        cluster.setMaxMarkerDelayMs(scenario.maxMarkerDelayMs());
+        cluster.setTransactionTimeoutMs(scenario.transactionTimeoutMs());
+        cluster.setListener(new LogObserver(environment, history));
+    }
+
+    private void addInvariants() {
+        String changelog = environment.getTopics().getChangelog();
+        recorder.addInvariant(new OldInstanceNeverCommits());
+        recorder.addInvariant(new ExactlyOnce(history));
+        recorder.addInvariant(new OutputsAreOrdered());
+        recorder.addInvariant(new VerifiedStateIsLastCommit(history));
+        recorder.addInvariant(new StoreReceivesOnlyCommittedRecords(history));
+        recorder.addInvariant(new EvidenceIsTrue(history));
+        recorder.addInvariant(new IntactDiskIsNotRebuilt(environment.cluster(), changelog));
+        recorder.addInvariant(new ChangelogSufficesForRebuild(environment.cluster(), changelog));
+        recorder.addInvariant(new HaltsOnlyOnDamage());
+        recorder.addInvariant(new FilesSurviveLogDamage());
+        if (environment.workload() instanceof PaymentsWorkload payments) {
+            recorder.addInvariant(new DiskHoldsNoUncommittedId(history, payments, coverage));
+        }
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.ControlAppended || event instanceof Event.Transitioned) {
+                lastControlChangeMs = scheduler.getMonotonicMs();
+            }
+        });
+    }
+
+    private void runFaults(List<Fault> enabled, long durationMs) {
+        faults.start(enabled);
+        runFor(durationMs);
+        faults.stop();
+        recorder.note("faults stopped", "");
+    }
+
+    /** Placement must settle under load; then every input must have its result, and the workers must go idle. */
+    private void awaitRecovery() {
+        producer.start(RECOVERY_INPUT_GAP_MS);
+        await(
+                "PlacementSettles",
+                () -> scheduler.getMonotonicMs() - lastControlChangeMs > STABLE_PERIOD_MS && isFullyPlaced());
+        producer.stop();
+        producer.appendToAll();
+        awaitResults();
+        runFor(IDLE_PERIOD_MS);
+        List<SimulatedThread> threads = fleet.listProcesses().stream()
+                .flatMap(process -> process.getThreads().stream())
+                .toList();
+        List<Long> stepCounts =
+                threads.stream().map(SimulatedThread::getStepCount).toList();
+        runFor(IDLE_PERIOD_MS);
+        for (int index = 0; index < threads.size(); index++) {
+            long stepCount = threads.get(index).getStepCount() - stepCounts.get(index);
+            if (stepCount > MAX_IDLE_STEP_COUNT) {
+                failProperty(
+                        "IdleWorkerSleeps",
+                        "thread " + index + " took " + stepCount + " steps in " + IDLE_PERIOD_MS + " ms");
+            }
+        }
+    }
+
+    private void awaitResults() {
+        await("EveryInputGetsItsResult", () -> history.getUnprocessedCount() == 0 && !producer.hasOpenTransaction());
+    }
+
+    private boolean isFullyPlaced() {
+        int workerCount = fleet.listEnabled().size();
+        int standbyCount = Math.min(scenario.settings().standbyCount(), workerCount - 1);
+        return fleet.listStatuses().size() == workerCount
+                && streamPartitions()
+                        .allMatch(partition -> fleet.countCopies(partition, PhaseName.RUNNING) == 1
+                                && fleet.countCopies(partition, PhaseName.STANDBY) == standbyCount);
+    }
+
+    private void awaitHalt(LogDamage damage) {
+        await("CheckpointsCatchUp", this::isEveryCommitDurable);
+        if (!damage.isDetectedWhileRunning() || scheduler.drawChance(0.5)) {
+            fleet.crashAll(true);
+        }
+        List<Integer> partitions = damage.apply(environment, history);
+        recorder.record(new Event.LogDamaged(damage.name(), partitions));
+        if (damage.permitsFurtherInput()) {
+            producer.start(scenario.maxInputGapMs());
+        }
+        runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
+        await("LogDamageHalts", () -> partitions.stream().allMatch(this::isHalted));
+        fleet.crashAll(true);
+        runFor(scenario.maxFaultDurationMs());
+        await("HaltSurvivesRestart", () -> partitions.stream().allMatch(this::isHalted));
+    }
+
+    private boolean isEveryCommitDurable() {
+        return fleet.listEnabled().stream()
+                .allMatch(machine -> streamPartitions().allMatch(partition -> {
+                    CommitPoint last = history.getLastCommit(partition);
+                    return last != null
+                            && machine.getDisk().durableSequences().getOrDefault(partition, 0L)
+                                    == last.header().sequence();
+                }));
+    }
+
+    /** A worker whose checks on the log fail runs no task, whether or not one is placed on it. */
+    private boolean isHalted(int partition) {
+        List<WorkerStatus> statuses = fleet.listStatuses();
+        return statuses.size() == fleet.listEnabled().size()
+                && fleet.countCopies(partition, PhaseName.RUNNING) == 0
+                && (fleet.countCopies(partition, PhaseName.HALTED) > 0
+                        || statuses.stream().allMatch(status -> status.fault() != null));
+    }
+
+    private IntStream streamPartitions() {
+        return IntStream.range(0, scenario.taskCount());
+    }
+
+    private void await(String propertyName, BooleanSupplier condition) {
+        long deadlineMs = scheduler.getMonotonicMs() + RECOVERY_TIMEOUT_MS;
+        while (!condition.getAsBoolean()) {
+            if (scheduler.getMonotonicMs() > deadlineMs) {
+                failProperty(
+                        propertyName,
+                        "not reached in " + RECOVERY_TIMEOUT_MS + " ms; " + history.getUnprocessedCount()
+                                + " inputs are unprocessed, the last change was at " + lastControlChangeMs
+                                + " ms, and the workers report "
+                                + fleet.listStatuses());
+            }
+            runFor(POLL_INTERVAL_MS);
+        }
+    }
+
+    private void failProperty(String propertyName, String detail) {
+        recorder.recordViolation(propertyName, detail, null);
+        recorder.throwIfViolated();
+    }
+
+    private void runFor(long durationMs) {
+        long deadlineMs = scheduler.getMonotonicMs() + durationMs;
+        long eventCount = 0;
+        while (scheduler.runNextEvent(deadlineMs)) {
+            recorder.throwIfViolated();
+            eventCount++;
+        }
+        coverage.add("events", eventCount);
+    }
+}

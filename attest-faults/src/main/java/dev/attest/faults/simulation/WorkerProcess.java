@@ -1,0 +1,236 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.runtime.Loop;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreException;
+import dev.attest.testkit.simulation.SimulatedConnection;
+import dev.attest.testkit.simulation.SimulatedCrash;
+import dev.attest.testkit.simulation.SimulatedFileSystem;
+import dev.attest.testkit.simulation.SimulatedLog;
+import dev.attest.worker.Worker;
+import dev.attest.worker.WorkerEnvironment;
+import dev.attest.worker.WorkerStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the production worker and store, on a simulated disk, log, clock and threads. */
+final class WorkerProcess {
+    private final String name;
+    private final StateDisk disk;
+    private final Environment environment;
+    private final Runnable onExit;
+    private final SimulatedFileSystem fileSystem;
+    private final SimulatedLog log;
+    private final SkewedClock clock;
+    private final ProcessObserver observer;
+    private final List<SimulatedThread> threads = new ArrayList<>();
+    private final List<Runnable> jobs = new ArrayList<>();
+    private final SimulatedThread jobThread;
+    private @Nullable StateDirectory directory;
+    private @Nullable Worker worker;
+    private boolean isAlive = true;
+    private boolean isStopRequested;
+    private boolean isPowerLost;
+    private int pauseCount;
+
+    /** The process opens its disk in a later event, so that faults can be set first. */
+    WorkerProcess(WorkerSettings settings, StateDisk disk, Environment environment, Runnable onExit) {
+        this.name = settings.workerName();
+        this.disk = disk;
+        this.environment = environment;
+        this.onExit = onExit;
+        fileSystem = disk.device().mount();
+        clock = new SkewedClock(environment.scheduler());
+        observer = new ProcessObserver(name, disk, environment);
+        log = environment.cluster().connect();
+        log.getConnection().setMaxLatencyMs(environment.scenario().maxLatencyMs());
+        log.setAppendListener(observer::onAppended);
+        jobThread = addThread(environment.scenario().maxJobDelayMs(), this::runJob);
+        addThread(
+                        environment.scenario().maxThreadDelayMs(),
+                        () -> worker == null ? startWorker(settings) : SimulatedThread.IDLE)
+                .wake();
+    }
+
+    String getName() {
+        return name;
+    }
+
+    boolean isAlive() {
+        return isAlive;
+    }
+
+    SimulatedFileSystem getFileSystem() {
+        return fileSystem;
+    }
+
+    SimulatedConnection getConnection() {
+        return log.getConnection();
+    }
+
+    SkewedClock getClock() {
+        return clock;
+    }
+
+    ProcessObserver getObserver() {
+        return observer;
+    }
+
+    List<SimulatedThread> getThreads() {
+        return threads;
+    }
+
+    /** Returns the worker's status, or null before it has started. */
+    @Nullable
+    WorkerStatus getStatus() {
+        return worker == null ? null : worker.getStatus();
+    }
+
+    /** Pauses every thread and the Kafka client, and returns the action that resumes them. */
+    Runnable pause() {
+        List<SimulatedThread> paused = List.copyOf(threads);
+        paused.forEach(SimulatedThread::pause);
+        getConnection().setPaused(++pauseCount > 0);
+        return () -> {
+            paused.forEach(SimulatedThread::resume);
+            getConnection().setPaused(--pauseCount > 0);
+        };
+    }
+
+    void requestStop() {
+        isStopRequested = true;
+        if (worker != null) {
+            worker.requestStop();
+        }
+    }
+
+    /** Ends the process between two events. */
+    void crash(boolean isPowerLoss) {
+        if (isAlive) {
+            endProcess();
+            if (isPowerLoss) {
+                disk.device().losePower();
+            }
+            environment.recorder().record(new Event.Crashed(name, disk, isPowerLoss));
+            onExit.run();
+        }
+    }
+
+    /** Returns the error that ends the process from inside one of its own steps. */
+    SimulatedCrash createCrash(boolean isPowerLoss) {
+        isPowerLost = isPowerLoss;
+        fileSystem.kill();
+        getConnection().kill();
+        return new SimulatedCrash();
+    }
+
+    private void endProcess() {
+        isAlive = false;
+        fileSystem.kill();
+        getConnection().kill();
+    }
+
+    private SimulatedThread addThread(long maxDelayMs, LongSupplier step) {
+        SimulatedThread thread = new SimulatedThread(environment.scheduler(), maxDelayMs, () -> runStep(step));
+        threads.add(thread);
+        return thread;
+    }
+
+    private long runStep(LongSupplier step) {
+        if (!isAlive) {
+            return SimulatedThread.IDLE;
+        }
+        long delayMs = SimulatedThread.IDLE;
+        try {
+            delayMs = step.getAsLong();
+            if (worker != null && worker.getTermination().isDone() && !fileSystem.isKilled()) {
+                exit(worker);
+            }
+        } catch (RuntimeException | Error e) {
+            if (!fileSystem.isKilled()) {
+                environment.recorder().recordViolation("WorkerNeverFails", name + " threw " + e, e);
+            }
+        }
+        if (fileSystem.isKilled()) {
+            crash(isPowerLost);
+        }
+        return delayMs;
+    }
+
+    private long startWorker(WorkerSettings settings) {
+        SplittableRandom random = environment.scheduler().getRandom().split();
+        try {
+            directory = StateDirectories.open(
+                    fileSystem,
+                    StateDisk.DIRECTORY,
+                    environment.scenario().storeOptions(),
+                    this::addJob,
+                    random.split());
+        } catch (StoreException e) {
+            environment.recorder().note("start-up failed", name + ": " + e.getMessage());
+            endProcess();
+            onExit.run();
+            return SimulatedThread.IDLE;
+        }
+        Worker started = new Worker(
+                settings,
+                environment.workload().getProgram(),
+                new WorkerEnvironment(log, StoreObserver.observe(directory, observer), clock, random, observer));
+        worker = started;
+        environment.recorder().note("worker started", name + " is " + started.getId());
+        for (Loop loop : started.getActors()) {
+            SimulatedThread thread = addThread(
+                    environment.scenario().maxThreadDelayMs(),
+                    () -> loop.getTermination().isDone()
+                            ? SimulatedThread.IDLE
+                            : clock.convertToVirtualMs(loop.step()));
+            loop.setWakeup(thread::wake);
+            thread.wake();
+        }
+        if (isStopRequested) {
+            started.requestStop();
+        }
+        return SimulatedThread.IDLE;
+    }
+
+    private void addJob(Runnable job) {
+        jobs.add(job);
+        jobThread.wake();
+    }
+
+    /** Runs the queued jobs in any order, as a pool of several threads can. */
+    private long runJob() {
+        if (!jobs.isEmpty()) {
+            jobs.remove(environment.scheduler().getRandom().nextInt(jobs.size()))
+                    .run();
+        }
+        return jobs.isEmpty() ? SimulatedThread.IDLE : 0;
+    }
+
+    private void exit(Worker stopped) {
+        stopped.getTermination().join();
+        boolean isOrderly = stopped.getActors().stream()
+                .allMatch(loop -> loop.getTermination().isDone());
+        stopped.closeStores();
+        Objects.requireNonNull(directory).close();
+        while (!jobs.isEmpty()) {
+            runJob();
+        }
+        if (!fileSystem.listOpenFiles().isEmpty()) {
+            environment
+                    .recorder()
+                    .recordViolation("StopLeaksNothing", name + " left " + fileSystem.listOpenFiles() + " open", null);
+        }
+        environment.recorder().note(isOrderly ? "worker stopped" : "worker stopped after a timeout", name);
+        endProcess();
+        onExit.run();
+    }
+}

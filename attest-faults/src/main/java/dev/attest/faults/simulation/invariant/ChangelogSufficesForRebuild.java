@@ -1,0 +1,36 @@
+package dev.attest.faults.simulation.invariant;
+
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/** Truncation never passes the rebuild start of a task's last commit, and that start never moves back. */
+public final class ChangelogSufficesForRebuild implements Invariant {
+    private final SimulatedCluster cluster;
+    private final String changelogTopic;
+    private final Map<Integer, Long> rebuildOffsets = new HashMap<>();
+    private boolean isLogDamaged;
+
+    public ChangelogSufficesForRebuild(SimulatedCluster cluster, String changelogTopic) {
+        this.cluster = cluster;
+        this.changelogTopic = changelogTopic;
+    }
+
+    @Override
+    public void check(Event event) {
+        isLogDamaged |= event instanceof Event.LogDamaged;
+        if (event instanceof Event.Committed committed && !isLogDamaged) {
+            long offset = committed.commit().header().rebuildStart().offset();
+            long previous = rebuildOffsets.getOrDefault(committed.partition(), 0L);
+            long logStart = cluster.getPartition(new TopicPartition(changelogTopic, committed.partition()))
+                    .getOffsets()
+                    .start();
+            Invariant.require(
+                    logStart <= previous && previous <= offset,
+                    () -> "the log starts at offset " + logStart + ", and the previous rebuild start is " + previous);
+            rebuildOffsets.put(committed.partition(), offset);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.attest.faults.simulation.invariant;
+
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.store.CommitPoint;
+
+/**
+ * A task starts on exactly the model's state at a commit, and only a later claim can have committed past it. That later
+ * claim has fenced it, as {@link OldInstanceNeverCommits} checks.
+ */
+public record VerifiedStateIsLastCommit(History history) implements Invariant {
+    @Override
+    public void check(Event event) {
+        if (event instanceof Event.Verified verified) {
+            int partition = verified.copy().partition();
+            CommitPoint commit = verified.store().getLastCommit();
+            CommitPoint next = history.getCommit(
+                    partition, commit == null ? 1 : commit.header().sequence() + 1);
+            Invariant.require(
+                    next == null || next.header().claimOffset() > verified.claimOffset(),
+                    () -> "the store lacks " + next);
+            history.checkStore(partition, verified.store());
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.attest.faults.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.testkit.simulation.Scheduler;
+import java.time.Duration;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** Generates orders and profile updates for {@link OrdersApplication}. */
+public final class OrdersWorkload implements Workload {
+    private final Scheduler scheduler;
+    private final OrdersApplication application;
+    private final ApplicationProgram program;
+    private final long keyCount;
+
+    public OrdersWorkload(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        application = OrdersApplication.create(Duration.ofSeconds(1 + scheduler.drawLogUniform(60)));
+        program = new ApplicationProgram(application.build(), APPLICATION_ID);
+        keyCount = 1 + scheduler.drawLogUniform(60);
+    }
+
+    @Override
+    public ApplicationProgram getProgram() {
+        return program;
+    }
+
+    @Override
+    public ProducerRecord<byte[], byte[]> createInput(int partition, long eventTimeMs) {
+        byte[] customer = ("customer-" + scheduler.drawLogUniform(keyCount)).getBytes(UTF_8);
+        long timestampMs = eventTimeMs - scheduler.drawLogUniform(5 * application.periodMs());
+        if (scheduler.drawChance(0.3)) {
+            String profile = eventTimeMs + "x".repeat((int) scheduler.drawLogUniform(6_000));
+            byte[] value = scheduler.drawChance(0.3) ? null : profile.getBytes(UTF_8);
+            return new ProducerRecord<>(OrdersApplication.PROFILES.name(), partition, timestampMs, customer, value);
+        }
+        OrdersApplication.Order order = new OrdersApplication.Order(
+                "order-" + scheduler.drawLogUniform(100),
+                "product-" + scheduler.drawLogUniform(keyCount),
+                scheduler.getRandom().nextLong(-300, 1_000),
+                scheduler.drawChance(0.05));
+        return new ProducerRecord<>(
+                OrdersApplication.ORDERS.name(),
+                partition,
+                timestampMs,
+                customer,
+                order.format().getBytes(UTF_8));
+    }
+
+    @Override
+    public int getSourcePartition(ConsumerRecord<byte[], byte[]> output) {
+        if (!output.topic().equals(OrdersApplication.SALES.resolveName(APPLICATION_ID))) {
+            return output.partition();
+        }
+        String value = new String(output.value(), UTF_8);
+        return Integer.parseInt(value.substring(0, value.indexOf(',')));
+    }
+
+    @Override
+    public TaskModel createModel(int partition) {
+        return new OrdersModel(application, partition);
+    }
+}

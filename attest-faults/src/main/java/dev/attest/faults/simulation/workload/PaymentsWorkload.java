@@ -1,0 +1,119 @@
+package dev.attest.faults.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.payments.Payments;
+import dev.attest.testkit.simulation.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+
+/** The payments job under retries, late and future timestamps, overflows and malformed values. */
+public final class PaymentsWorkload implements Workload {
+    /** One generated input. The record's only header is its index among the payments of its partition. */
+    record Payment(String merchant, String id, long amountMinor, String currency, boolean isMalformed) {}
+
+    static final String INDEX_HEADER = "index";
+
+    private static final String INPUT_TOPIC = "payments";
+    private static final List<String> CURRENCIES = List.of("EUR", "EUR", "EUR", "usd", "USD");
+
+    private final Scheduler scheduler;
+    private final Duration window;
+    private final int merchantCount;
+    private final ApplicationProgram program;
+    private final Map<Integer, List<Payment>> paymentsByPartition = new HashMap<>();
+    private final Set<String> generatedIds = new HashSet<>();
+    private int idCount;
+
+    public PaymentsWorkload(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        window = Duration.ofSeconds(1 + scheduler.drawLogUniform(60));
+        merchantCount = 1 + (int) scheduler.drawLogUniform(60);
+        program = new ApplicationProgram(Payments.createApplication(INPUT_TOPIC, "totals", window), APPLICATION_ID);
+    }
+
+    @Override
+    public ApplicationProgram getProgram() {
+        return program;
+    }
+
+    @Override
+    public ProducerRecord<byte[], byte[]> createInput(int partition, long eventTimeMs) {
+        List<Payment> payments = getPayments(partition);
+        Payment payment = drawPayment(partition, payments);
+        String value = "{\"payment_id\":\"" + payment.id() + "\",\"amount_minor\":" + payment.amountMinor()
+                + (payment.isMalformed() ? "" : ",\"currency\":\"" + payment.currency() + "\"}");
+        long timestampMs = scheduler.drawChance(0.005)
+                ? Scheduler.START_EPOCH_MS + Duration.ofDays(365).toMillis()
+                : eventTimeMs - scheduler.drawLogUniform(2 * window.toMillis());
+        Header index =
+                new RecordHeader(INDEX_HEADER, Integer.toString(payments.size()).getBytes(UTF_8));
+        payments.add(payment);
+        generatedIds.add(TraceableIds.removePadding(payment.id()));
+        return new ProducerRecord<>(
+                INPUT_TOPIC,
+                partition,
+                timestampMs,
+                payment.merchant().getBytes(UTF_8),
+                value.getBytes(UTF_8),
+                List.of(index));
+    }
+
+    @Override
+    public int getSourcePartition(ConsumerRecord<byte[], byte[]> output) {
+        return output.partition();
+    }
+
+    @Override
+    public TaskModel createModel(int partition) {
+        return new PaymentsModel(window, getPayments(partition));
+    }
+
+    /** Returns the ID, as {@link TraceableIds#findIds} gives it, of the payment in {@code input}. */
+    public String getPaymentId(ConsumerRecord<byte[], byte[]> input) {
+        return TraceableIds.removePadding(
+                getPayments(input.partition()).get(getIndex(input)).id());
+    }
+
+    /** Returns whether {@code id} was generated, as opposed to read from torn or damaged bytes. */
+    public boolean isGenerated(String id) {
+        return generatedIds.contains(id);
+    }
+
+    static int getIndex(ConsumerRecord<byte[], byte[]> record) {
+        return Integer.parseInt(
+                new String(record.headers().lastHeader(INDEX_HEADER).value(), UTF_8));
+    }
+
+    private List<Payment> getPayments(int partition) {
+        return paymentsByPartition.computeIfAbsent(partition, key -> new ArrayList<>());
+    }
+
+    private Payment drawPayment(int partition, List<Payment> earlier) {
+        String merchant = "merchant-" + partition + "-" + scheduler.drawLogUniform(merchantCount - 1);
+        String id;
+        if (!earlier.isEmpty() && scheduler.drawChance(0.3)) {
+            Payment original = earlier.get(earlier.size() - 1 - (int) scheduler.drawLogUniform(earlier.size() - 1));
+            merchant = scheduler.drawChance(0.9) ? original.merchant() : merchant;
+            id = original.id();
+        } else if (scheduler.drawChance(0.7)) {
+            id = TraceableIds.createUuid(++idCount);
+        } else {
+            id = TraceableIds.createText(++idCount, (int) scheduler.drawLogUniform(200));
+        }
+        long amountMinor = scheduler.drawChance(0.02)
+                ? scheduler.getRandom().nextLong()
+                : scheduler.getRandom().nextLong(-1_000, 100_000);
+        return new Payment(merchant, id, amountMinor, scheduler.drawElement(CURRENCIES), scheduler.drawChance(0.02));
+    }
+}

@@ -1,0 +1,27 @@
+package dev.attest.faults.simulation.workload;
+
+import dev.attest.api.CommittedState;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** What one task must compute. Each method throws {@link AssertionError} on a difference. */
+public interface TaskModel {
+    /** Processes the inputs of one commit, by topic, and compares the results with the commit's {@code outputs}. */
+    void applyCommit(
+            SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
+            List<ConsumerRecord<byte[], byte[]>> outputs);
+
+    /** Compares {@code state} with the model. */
+    void checkState(CommittedState state);
+
+    /** Throws unless {@code actual} equals {@code expected}. */
+    static void checkEqual(@Nullable Object expected, @Nullable Object actual, Supplier<String> subject) {
+        if (!Objects.equals(expected, actual)) {
+            throw new AssertionError(subject.get() + " is " + actual + "; expected " + expected);
+        }
+    }
+}

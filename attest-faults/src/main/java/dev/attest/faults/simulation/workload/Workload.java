@@ -1,0 +1,26 @@
+package dev.attest.faults.simulation.workload;
+
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.testkit.simulation.Scheduler;
+import java.time.Duration;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** An application, a generator of its input, and a model of it that shares no code with it. */
+public interface Workload {
+    String APPLICATION_ID = "app";
+
+    /** The first event time. It is far enough in the past that no worker's skewed clock takes it for the future. */
+    long START_TIME_MS = Scheduler.START_EPOCH_MS - Duration.ofDays(30).toMillis();
+
+    ApplicationProgram getProgram();
+
+    /** Returns a new input record for {@code partition} whose timestamp is near {@code eventTimeMs}. */
+    ProducerRecord<byte[], byte[]> createInput(int partition, long eventTimeMs);
+
+    /** Returns the partition of the task that wrote {@code output}. */
+    int getSourcePartition(ConsumerRecord<byte[], byte[]> output);
+
+    /** Returns the model of a task that has processed nothing. */
+    TaskModel createModel(int partition);
+}
