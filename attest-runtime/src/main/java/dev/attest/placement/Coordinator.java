@@ -5,7 +5,6 @@ import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
-import dev.attest.log.LogDescription;
 import dev.attest.placement.plan.ClusterState;
 import dev.attest.placement.plan.Member;
 import dev.attest.placement.plan.Move;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,13 +46,13 @@ final class Coordinator {
     private final FailureDetector detector;
     private final LoadTracker loads;
     private final StallDetector stalls;
+    private final LeaderTracker leaders;
     private final PlacementWriter writer;
     private final @Nullable Ownership[] ownerships;
     private final long[] changeTimesMs;
     private final long timeoutMs;
     private Map<Integer, Move> moves = Map.of();
-    private List<Integer> leaders = List.of();
-    private long leaderChangeMs = Long.MIN_VALUE / 2;
+
     private long plannedChangeCount = -1;
     private long nextPlanMs = Long.MIN_VALUE / 2;
     private long nextBalanceMs = Long.MIN_VALUE / 2;
@@ -65,6 +63,7 @@ final class Coordinator {
         this.loads = loads;
         stalls = new StallDetector(context.settings().progressTimeoutMs());
         writer = new PlacementWriter(context);
+        leaders = new LeaderTracker(context);
         ownerships = new Ownership[context.taskCount()];
         changeTimesMs = new long[context.taskCount()];
         timeoutMs = context.settings().failureTimeoutMs();
@@ -106,7 +105,7 @@ final class Coordinator {
     }
 
     private ClusterState createState(boolean isBalanceDue, long nowMs) {
-        readLeaders(nowMs);
+        leaders.refresh(nowMs);
         Set<Peer> namedPeers = new LinkedHashSet<>();
         List<TaskState> tasks = new ArrayList<>();
         for (int partition = 0; partition < context.taskCount(); partition++) {
@@ -115,8 +114,8 @@ final class Coordinator {
         List<Peer> livePeers = detector.getPeers().stream()
                 .filter(peer -> !peer.isDead && peer.heartbeat != null)
                 .toList();
-        long disruptionMs = Math.max(leaderChangeMs, detector.getLastOutageMs());
-        boolean isLogDisrupted = leaders.contains(-1)
+        long disruptionMs = Math.max(leaders.getLastChangeMs(), detector.getLastOutageMs());
+        boolean isLogDisrupted = leaders.hasLeaderlessPartition()
                 || nowMs - disruptionMs < context.settings().progressTimeoutMs();
         stalls.update(livePeers, isLogDisrupted, nowMs);
         List<Member> members = detector.getPeers().stream()
@@ -126,24 +125,11 @@ final class Coordinator {
         boolean isStarting = isStarting(namedPeers, livePeers.size(), nowMs);
         ClusterState.Scope scope = ClusterState.Scope.REPAIR;
         if (isBalanceDue && !isStarting && !isLogDisrupted && nowMs - detector.getLastJoinMs() >= timeoutMs) {
-            scope = nowMs - leaderChangeMs < LEADER_STABILITY_MS
+            scope = nowMs - leaders.getLastChangeMs() < LEADER_STABILITY_MS
                     ? ClusterState.Scope.BALANCE_LOAD
                     : ClusterState.Scope.GROUP_BY_LEADER;
         }
         return new ClusterState(members, tasks, context.settings().standbyCount(), isStarting, scope);
-    }
-
-    private void readLeaders(long nowMs) {
-        LogDescription.Topic changelog =
-                context.description().get().topics().get(context.topics().getChangelog());
-        if (changelog != null && !changelog.leaders().equals(leaders)) {
-            // The first leaders of a new topic are no change.
-            boolean isChange = IntStream.range(0, Math.min(leaders.size(), changelog.getPartitionCount()))
-                    .anyMatch(i -> leaders.get(i) >= 0
-                            && !leaders.get(i).equals(changelog.leaders().get(i)));
-            leaderChangeMs = isChange ? nowMs : leaderChangeMs;
-            leaders = changelog.leaders();
-        }
     }
 
     private TaskState createTask(int partition, Set<Peer> namedPeers, long nowMs) {
@@ -168,7 +154,7 @@ final class Coordinator {
                 control,
                 nowMs - changeTimesMs[partition],
                 loads.getWeight(partition),
-                partition < leaders.size() ? leaders.get(partition) : -1,
+                leaders.getLeader(partition),
                 moves.get(partition));
     }
 

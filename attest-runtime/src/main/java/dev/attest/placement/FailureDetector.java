@@ -41,7 +41,11 @@ final class FailureDetector {
     private long lastOutageMs = Long.MIN_VALUE / 2;
     private long changeCount;
 
-    FailureDetector(WorkerId self, long selfStartMs, WorkerSettings settings) {
+    /** No timeout that starts after an outage ends before this time. */
+    private long reconnectDeadlineMs = Long.MIN_VALUE;
+
+    FailureDetector(WorkerId self, long selfStartMs, WorkerSettings settings, long nowMs) {
+        echoReadMs = nowMs;
         this.self = self;
         this.selfStartMs = selfStartMs;
         intervalMs = settings.heartbeatIntervalMs();
@@ -57,7 +61,7 @@ final class FailureDetector {
         Peer peer = peers.get(id);
         if (peer == null) {
             peer = new Peer(id);
-            peer.deadlineMs = nowMs + timeoutMs;
+            restartTimeout(peer, nowMs);
             peers.put(id, peer);
             changeCount++;
             for (Peer other : peers.values()) {
@@ -75,8 +79,7 @@ final class FailureDetector {
             return;
         }
         peer.heartbeat = heartbeat;
-        peer.deadlineMs = nowMs + timeoutMs;
-        peer.hasReconnectAllowance = false;
+        restartTimeout(peer, nowMs);
         if (heartbeat.details() != null) {
             peer.setDetails(heartbeat.details(), nowMs);
             changeCount++;
@@ -96,6 +99,11 @@ final class FailureDetector {
         if (peer.id.equals(self)) {
             onEcho(selfStartMs + heartbeat.uptimeMs(), nowMs);
         }
+    }
+
+    private void restartTimeout(Peer peer, long nowMs) {
+        peer.deadlineMs = Math.max(nowMs + timeoutMs, reconnectDeadlineMs);
+        peer.hasReconnectAllowance = false;
     }
 
     private void onNewPeer(Peer peer, long nowMs) {
@@ -124,12 +132,15 @@ final class FailureDetector {
 
     private void onEcho(long sentMs, long nowMs) {
         long outageMs = nowMs - echoReadMs - 2 * intervalMs;
+        if (outageMs > 0) {
+            long allowanceMs = Math.min(outageMs, MAX_RECONNECT_ALLOWANCE * timeoutMs);
+            reconnectDeadlineMs = Math.max(reconnectDeadlineMs, nowMs + timeoutMs + allowanceMs);
+            peers.values().forEach(peer -> extendDeadline(peer, outageMs, allowanceMs, nowMs));
+            lastOutageMs = hasEcho && outageMs > timeoutMs / 2 ? nowMs : lastOutageMs;
+        }
         if (!hasEcho) {
             firstEchoMs = nowMs;
-            peers.values().forEach(peer -> peer.deadlineMs = nowMs + timeoutMs);
-        } else if (outageMs > 0) {
-            peers.values().forEach(peer -> extendDeadline(peer, outageMs, nowMs));
-            lastOutageMs = outageMs > timeoutMs / 2 ? nowMs : lastOutageMs;
+            peers.values().forEach(peer -> restartTimeout(peer, nowMs));
         }
         hasEcho = true;
         echoSentMs = sentMs;
@@ -146,8 +157,7 @@ final class FailureDetector {
     }
 
     /** The allowance is given once per silence, so that a log which is always slow still detects failures. */
-    private void extendDeadline(Peer peer, long outageMs, long nowMs) {
-        long allowanceMs = Math.min(outageMs, MAX_RECONNECT_ALLOWANCE * timeoutMs);
+    private void extendDeadline(Peer peer, long outageMs, long allowanceMs, long nowMs) {
         long deadlineMs = Math.min(peer.deadlineMs + outageMs, Math.max(peer.deadlineMs, nowMs + timeoutMs));
         peer.deadlineMs = deadlineMs + (peer.hasReconnectAllowance ? 0 : allowanceMs);
         peer.hasReconnectAllowance = true;

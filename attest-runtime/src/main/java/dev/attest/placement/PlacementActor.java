@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementActor implements Actor, AutoCloseable {
     /** The state of a worker that reads heartbeats: the coordinator, a deputy, or a candidate while beacons are missing. */
     private final class Observer {
-        final FailureDetector detector = new FailureDetector(context.worker(), sender.getStartMs(), context.settings());
+        final FailureDetector detector = new FailureDetector(
+                context.worker(),
+                sender.getStartMs(),
+                context.settings(),
+                context.clock().getMonotonicMs());
         final LoadTracker loads = new LoadTracker(context.taskCount());
         final Coordinator coordinator = new Coordinator(context, detector, loads);
         final HeartbeatReader reader = new HeartbeatReader(context, sender::requestDetails);

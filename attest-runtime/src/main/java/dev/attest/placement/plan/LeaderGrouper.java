@@ -2,21 +2,63 @@ package dev.attest.placement.plan;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Swaps tasks between workers until each worker's tasks lead on few brokers, because the cost of a transaction grows
- * with the brokers that it touches. A swap raises the sum of the squared task counts per worker and leader and does
- * not raise the sum of the squared loads, so that swapping ends and never undoes the {@link LoadBalancer}.
+ * with the brokers that it touches.
+ *
+ * <p>A task is an outlier if its leader is not among its worker's most frequent ones. A swap lowers the number of
+ * outliers, or keeps it and raises the sum of the squared task counts per worker and leader. It never adds imbalance
+ * that the {@link LoadBalancer} would act on. So swapping ends, and the two never undo each other.
  */
 final class LeaderGrouper {
-    private LeaderGrouper() {}
+    /** A swap may leave a worker this fraction above or below the mean utilization. */
+    private static final double LOAD_TOLERANCE = 0.05;
+
+    /** Bounds the duration of one plan, since each selection visits every worker. */
+    private static final int MAX_SWAP_COUNT = 64;
+
+    private record Gain(int outlierCount, int concentration) {
+        static final Gain NONE = new Gain(0, 0);
+
+        boolean exceeds(Gain other) {
+            return outlierCount != other.outlierCount
+                    ? outlierCount > other.outlierCount
+                    : concentration > other.concentration;
+        }
+    }
+
+    private final List<DraftWorker> workers;
+    private final int maxLeaderCount;
+    private final double meanUtilization;
+
+    private LeaderGrouper(List<DraftWorker> workers, int brokerCount) {
+        this.workers = workers;
+        maxLeaderCount = (brokerCount + workers.size() - 1) / workers.size() + 1;
+        meanUtilization = workers.stream().mapToDouble(worker -> worker.load).sum()
+                / workers.stream()
+                        .mapToInt(worker -> worker.member.threadCount())
+                        .sum();
+    }
 
     static void startSwaps(Draft draft) {
         List<DraftWorker> workers = draft.listAvailable();
-        long brokerCount =
-                draft.tasks.stream().map(task -> task.state.leader()).distinct().count();
-        long maxLeaderCount = (brokerCount + workers.size() - 1) / Math.max(1, workers.size()) + 1;
+        if (!workers.isEmpty()) {
+            long brokerCount = draft.tasks.stream()
+                    .map(task -> task.state.leader())
+                    .distinct()
+                    .count();
+            new LeaderGrouper(workers, (int) brokerCount).swapOutliers();
+        }
+    }
+
+    private void swapOutliers() {
+        int swapCount = 0;
         for (DraftWorker worker : workers) {
             List<DraftTask> tasks = new ArrayList<>(worker.tasks);
             tasks.sort(Comparator.comparingInt(task -> worker.countTasksLedBy(task.state.leader())));
@@ -24,50 +66,82 @@ final class LeaderGrouper {
                 if (worker.taskCountsByLeader.size() <= maxLeaderCount || !worker.hasRestoreBudget()) {
                     break;
                 }
-                if (task.isMovable()) {
-                    startBestSwap(workers, worker, task);
+                if (task.isMovable() && startBestSwap(worker, task) && ++swapCount == MAX_SWAP_COUNT) {
+                    return;
                 }
             }
         }
     }
 
-    private static void startBestSwap(List<DraftWorker> workers, DraftWorker worker, DraftTask task) {
+    private boolean startBestSwap(DraftWorker worker, DraftTask task) {
         int leader = task.state.leader();
-        DraftWorker bestPartner = null;
+        Map<Integer, Gain> ownGains = new HashMap<>();
         DraftTask bestTask = null;
-        int bestGain = 0;
+        Gain bestGain = Gain.NONE;
         for (DraftWorker partner : workers) {
-            if (partner == worker
-                    || partner.countTasksLedBy(leader) == 0
-                    || !partner.hasRestoreBudget()
-                    || !partner.canRun(task)) {
+            if (partner == worker || !partner.hasRestoreBudget() || !partner.canRun(task)) {
                 continue;
             }
-            for (DraftTask other : partner.tasks) {
-                int otherLeader = other.state.leader();
-                int gain = partner.countTasksLedBy(leader)
-                        - worker.countTasksLedBy(leader)
-                        + worker.countTasksLedBy(otherLeader)
-                        - partner.countTasksLedBy(otherLeader)
-                        + 2;
-                if (otherLeader != leader
-                        && gain > bestGain
-                        && other.isMovable()
-                        && worker.canRun(other)
-                        && keepsBalance(worker, partner, task.state.weight() - other.state.weight())) {
-                    bestPartner = partner;
-                    bestTask = other;
+            for (int otherLeader : partner.taskCountsByLeader.keySet()) {
+                Gain own = ownGains.computeIfAbsent(otherLeader, added -> computeGain(worker, leader, added));
+                Gain other = computeGain(partner, otherLeader, leader);
+                Gain gain = new Gain(own.outlierCount + other.outlierCount, own.concentration + other.concentration);
+                DraftTask otherTask =
+                        gain.exceeds(bestGain) ? findCounterpart(worker, task, partner, otherLeader) : null;
+                if (otherTask != null) {
+                    bestTask = otherTask;
                     bestGain = gain;
                 }
             }
         }
-        if (bestPartner != null && bestTask != null) {
-            task.startMove(bestPartner, null);
+        if (bestTask != null) {
+            task.startMove(Objects.requireNonNull(bestTask.owner), null);
             bestTask.startMove(worker, null);
         }
+        return bestTask != null;
     }
 
-    private static boolean keepsBalance(DraftWorker donor, DraftWorker receiver, double movedLoad) {
-        return movedLoad * (receiver.getUtilization(movedLoad / 2) - donor.getUtilization(-movedLoad / 2)) <= 0;
+    private Gain computeGain(DraftWorker worker, int removedLeader, int addedLeader) {
+        if (removedLeader == addedLeader) {
+            return Gain.NONE;
+        }
+        Map<Integer, Integer> counts = new HashMap<>(worker.taskCountsByLeader);
+        int previousOutlierCount = countOutliers(counts);
+        counts.merge(removedLeader, -1, Integer::sum);
+        counts.merge(addedLeader, 1, Integer::sum);
+        return new Gain(
+                previousOutlierCount - countOutliers(counts),
+                worker.countTasksLedBy(addedLeader) - worker.countTasksLedBy(removedLeader) + 1);
+    }
+
+    private int countOutliers(Map<Integer, Integer> taskCountsByLeader) {
+        return taskCountsByLeader.size() <= maxLeaderCount
+                ? 0
+                : taskCountsByLeader.values().stream()
+                        .mapToInt(Integer::intValue)
+                        .sorted()
+                        .limit(taskCountsByLeader.size() - maxLeaderCount)
+                        .sum();
+    }
+
+    /** Finds a task of {@code partner} with {@code leader} whose exchange for {@code task} keeps the balance. */
+    private @Nullable DraftTask findCounterpart(DraftWorker worker, DraftTask task, DraftWorker partner, int leader) {
+        double imbalance = computeImbalance(worker, 0) + computeImbalance(partner, 0);
+        for (DraftTask other : partner.tasks) {
+            double movedLoad = task.state.weight() - other.state.weight();
+            if (other.state.leader() == leader
+                    && other.isMovable()
+                    && worker.canRun(other)
+                    && computeImbalance(worker, -movedLoad) + computeImbalance(partner, movedLoad) <= imbalance) {
+                return other;
+            }
+        }
+        return null;
+    }
+
+    private double computeImbalance(DraftWorker worker, double addedLoad) {
+        double deviation = Math.abs(worker.getUtilization(addedLoad) - meanUtilization);
+        double excess = Math.max(0, deviation - LOAD_TOLERANCE * meanUtilization);
+        return excess * excess * worker.member.threadCount();
     }
 }

@@ -28,13 +28,17 @@ final class LoadBalancer {
             return;
         }
         List<DraftWorker> workers = new ArrayList<>(draft.listAvailable());
+        int maxThreadCount = workers.stream()
+                .mapToInt(worker -> worker.member.threadCount())
+                .max()
+                .orElse(1);
         Set<DraftWorker> exhaustedDonors = new HashSet<>();
         for (int moveCount = 0; moveCount < MAX_MOVE_COUNT; moveCount++) {
             workers.sort(Comparator.comparingDouble(worker -> worker.getUtilization(0)));
             Option best = null;
             for (int i = workers.size() - 1; i > 0 && best == null; i--) {
                 DraftWorker donor = workers.get(i);
-                best = exhaustedDonors.contains(donor) ? null : findBestMove(donor, workers);
+                best = exhaustedDonors.contains(donor) ? null : findBestMove(donor, workers, maxThreadCount);
                 if (best == null) {
                     exhaustedDonors.add(donor);
                 }
@@ -47,13 +51,10 @@ final class LoadBalancer {
     }
 
     /** Finds a move off {@code donor}. {@code workers} are in ascending order of utilization. */
-    private static @Nullable Option findBestMove(DraftWorker donor, List<DraftWorker> workers) {
+    private static @Nullable Option findBestMove(DraftWorker donor, List<DraftWorker> workers, int maxThreadCount) {
         double maxUtilization = MOVE_THRESHOLD * donor.getUtilization(0);
         Comparator<Option> order = createOrder(donor);
-        int maxThreadCount = workers.stream()
-                .mapToInt(worker -> worker.member.threadCount())
-                .max()
-                .orElseThrow();
+
         Option best = null;
         for (DraftTask task : donor.tasks) {
             if (!task.isMovable()) {

@@ -25,6 +25,10 @@ final class RebuildAssigner {
             if (worker == null) {
                 worker = selectWorker(draft.candidates, task);
             }
+            if (worker == null && task.owner != null && task.owner.hasFailed()) {
+                // Every copy is blocked. An owner retries, and its disk may have recovered.
+                worker = draft.candidates.get(0);
+            }
             if (worker != null) {
                 quotas.computeIfPresent(worker, (key, quota) -> quota == 1 ? null : quota - 1);
                 OwnerSelector.replaceOwner(draft, task, worker);
@@ -50,7 +54,7 @@ final class RebuildAssigner {
         return quotas;
     }
 
-    /** Returns the first worker that already has the task's leader, or else the first with the fewest leaders. */
+    /** Returns the first worker that already has the task's leader, or else the first that can run it. */
     private static @Nullable DraftWorker selectWorker(Collection<DraftWorker> workers, DraftTask task) {
         DraftWorker best = null;
         for (DraftWorker worker : workers) {
@@ -60,7 +64,7 @@ final class RebuildAssigner {
             if (worker.countTasksLedBy(task.state.leader()) > 0) {
                 return worker;
             }
-            if (best == null || worker.taskCountsByLeader.size() < best.taskCountsByLeader.size()) {
+            if (best == null) {
                 best = worker;
             }
         }

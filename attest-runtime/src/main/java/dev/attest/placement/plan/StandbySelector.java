@@ -1,5 +1,6 @@
 package dev.attest.placement.plan;
 
+import dev.attest.task.PhaseName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,7 +56,11 @@ final class StandbySelector {
         tasks.sort(Comparator.comparingInt(task -> task.standbys.size()));
         for (DraftTask task : tasks) {
             DraftWorker owner = task.owner;
-            if (owner != null && owner.getStatus().acceptsTasks() && task.standbys.size() < requiredCount) {
+            // An owner that is still restoring should not share the brokers' bandwidth with a new standby.
+            if (owner != null
+                    && owner.getStatus().acceptsTasks()
+                    && owner.hasPhase(task, PhaseName.RUNNING)
+                    && task.standbys.size() < requiredCount) {
                 DraftWorker best = selectStandby(draft, workers, task, owner);
                 if (best != null && best.hasRestoreBudget()) {
                     task.addStandby(best);

@@ -1,0 +1,166 @@
+package dev.attest.faults.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.WireReader;
+import dev.attest.control.WorkerId;
+import dev.attest.log.Topics;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** {@link ModelWorker}s with the default timeouts, and a record of what the control topic says. */
+final class ModelApplication {
+    static final Topics TOPICS = new Topics("app", List.of(), List.of(), List.of());
+
+    final Scheduler scheduler;
+    final SimulatedCluster cluster;
+    final int taskCount;
+    final double[] rates;
+    final Set<Integer> startedPartitions = new HashSet<>();
+    final Placement[] placements;
+    int ownerChangeCount;
+    int placementCount;
+    int revocationCount;
+
+    private final Map<WorkerId, ModelWorker> workers = new LinkedHashMap<>();
+    private final int standbyCount;
+    private List<WorkerId> succession = List.of();
+
+    ModelApplication(long seed, int taskCount, int standbyCount) {
+        this.taskCount = taskCount;
+        this.standbyCount = standbyCount;
+        rates = new double[taskCount];
+        placements = new Placement[taskCount];
+        scheduler = new Scheduler(seed);
+        cluster = new SimulatedCluster(scheduler);
+        cluster.createTopics(TOPICS, taskCount, 1 << 20);
+        cluster.setListener((sessionId, records) -> records.stream()
+                .filter(record -> record.topic().equals(TOPICS.getControl().topic()) && record.value() != null)
+                .forEach(record -> observeRecord(ControlCodec.decodeValue(record.value()))));
+    }
+
+    /** Starts {@code workerCount} workers within half a second, and runs until the placement has settled. */
+    static ModelApplication start(long seed, int taskCount, int workerCount, int standbyCount) {
+        ModelApplication application = new ModelApplication(seed, taskCount, standbyCount);
+        for (int i = 0; i < workerCount; i++) {
+            application.scheduler.schedule(application.scheduler.getRandom().nextInt(500), application::startWorker);
+        }
+        application.waitUntilRunning();
+        application.scheduler.runFor(20_000 + application.scheduler.getRandom().nextInt(1_000));
+        assertThat(application.ownerChangeCount).as("each task is placed once").isEqualTo(taskCount);
+        application.resetCounters();
+        return application;
+    }
+
+    private void observeRecord(ControlRecord record) {
+        if (record instanceof Placement placement) {
+            Placement previous = placements[placement.partition()];
+            ownerChangeCount += previous != null && Objects.equals(previous.owner(), placement.owner()) ? 0 : 1;
+            placementCount++;
+            revocationCount += placement.revokedClaims().size();
+            placements[placement.partition()] = placement;
+        } else if (record instanceof ControlRecord.Beacon beacon) {
+            WireReader reader = new WireReader("beacon", beacon.payload(), 1);
+            succession = reader.readList(reader::readWorker);
+        }
+    }
+
+    void resetCounters() {
+        ownerChangeCount = 0;
+        placementCount = 0;
+        revocationCount = 0;
+    }
+
+    UUID createId() {
+        return new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong());
+    }
+
+    ModelWorker startWorker() {
+        return startProcess(createId(), new TreeSet<>());
+    }
+
+    /** Starts a process with the directory ID and the disk contents of {@code worker}. */
+    ModelWorker startSuccessor(ModelWorker worker) {
+        return startProcess(worker.id.directoryId(), new TreeSet<>(worker.disk));
+    }
+
+    private ModelWorker startProcess(UUID directoryId, SortedSet<Integer> disk) {
+        WorkerSettings settings =
+                new WorkerSettings("app", "", "", 1, standbyCount, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
+        ModelWorker worker = new ModelWorker(this, new WorkerId(directoryId, createId()), disk, settings);
+        workers.put(worker.id, worker);
+        return worker;
+    }
+
+    List<ModelWorker> listLiveWorkers() {
+        return workers.values().stream().filter(ModelWorker::isAlive).toList();
+    }
+
+    /** Returns the coordinator, then the deputies. */
+    List<ModelWorker> listSuccession() {
+        return succession.stream().map(workers::get).toList();
+    }
+
+    ModelWorker findOrdinaryWorker() {
+        return listLiveWorkers().stream()
+                .filter(worker -> !succession.contains(worker.id))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    List<Integer> listTasks(ModelWorker worker) {
+        return IntStream.range(0, taskCount)
+                .filter(partition -> getOwner(partition) == worker)
+                .boxed()
+                .toList();
+    }
+
+    ModelWorker getOwner(int partition) {
+        return placements[partition] == null ? null : workers.get(placements[partition].owner());
+    }
+
+    boolean isRunning() {
+        return IntStream.range(0, taskCount)
+                .allMatch(partition ->
+                        getOwner(partition) != null && getOwner(partition).isRunning(partition));
+    }
+
+    boolean hasAllStandbys() {
+        return Arrays.stream(placements)
+                .allMatch(placement -> placement.standbys().size() == standbyCount
+                        && placement.standbys().stream()
+                                .allMatch(standby -> workers.get(standby).isStandby(placement.partition())));
+    }
+
+    /** Returns the virtual milliseconds until every task runs on its owner. */
+    long waitUntilRunning() {
+        return waitUntil(this::isRunning);
+    }
+
+    long waitUntil(BooleanSupplier condition) {
+        long startMs = scheduler.getMonotonicMs();
+        while (!condition.getAsBoolean()) {
+            assertThat(scheduler.getMonotonicMs() - startMs)
+                    .as("virtual time spent waiting")
+                    .isLessThan(120_000);
+            scheduler.runFor(10);
+        }
+        return scheduler.getMonotonicMs() - startMs;
+    }
+}

@@ -1,0 +1,222 @@
+package dev.attest.faults.placement;
+
+import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.Logged;
+import dev.attest.control.TaskControl;
+import dev.attest.control.WorkerId;
+import dev.attest.log.LogDescription;
+import dev.attest.placement.PlacementActor;
+import dev.attest.placement.PlacementContext;
+import dev.attest.placement.WorkerReport;
+import dev.attest.runtime.Loop;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+
+/**
+ * The production {@link PlacementActor} and {@link ControlReader} on a simulated log, with tasks that only follow the
+ * claim protocol and hold no state. This makes 1,000 workers cheap, and restore times a parameter.
+ */
+final class ModelWorker extends Loop {
+    static final long REBUILD_MS = 3_000;
+    private static final long REPLAY_MS = 100;
+    private static final long END_OFFSET = 100_000;
+
+    private static final class Copy {
+        PhaseName phase = PhaseName.CLOSED;
+        long readyMs;
+        Claim claim;
+        long processedCount;
+    }
+
+    final WorkerId id;
+    final SimulatedLog log;
+
+    /** The partitions with complete state; a restarted worker shares it. */
+    final SortedSet<Integer> disk;
+
+    boolean isLeaving;
+    long stalledSinceMs = Long.MAX_VALUE;
+    long cpuNanos;
+    long maxStepNanos;
+
+    private final ModelApplication application;
+    private final Scheduler scheduler;
+    private final WorkerSettings settings;
+    private final ControlReader control;
+    private final ControlWriter writer;
+    private final SortedMap<Integer, Copy> copies = new TreeMap<>();
+    private PlacementActor placement;
+    private long scheduledMs = Long.MAX_VALUE;
+    private boolean isPaused;
+    private boolean isDead;
+
+    ModelWorker(ModelApplication application, WorkerId id, SortedSet<Integer> disk, WorkerSettings settings) {
+        super(application.scheduler);
+        this.application = application;
+        this.id = id;
+        this.disk = disk;
+        this.settings = settings;
+        scheduler = application.scheduler;
+        log = application.cluster.connect();
+        control = new ControlReader(log, ModelApplication.TOPICS.getControl(), this);
+        writer = new ControlWriter(log, ModelApplication.TOPICS.getControl());
+        disk.forEach(partition -> copies.put(partition, new Copy()));
+        setWakeup(() -> scheduleAt(scheduler.getMonotonicMs() + 1));
+        wake();
+    }
+
+    private void scheduleAt(long timeMs) {
+        if (timeMs < scheduledMs) {
+            scheduledMs = timeMs;
+            scheduler.schedule(timeMs - scheduler.getMonotonicMs(), () -> {
+                if (scheduledMs == timeMs) {
+                    scheduledMs = Long.MAX_VALUE;
+                    if (!isPaused && !isDead) {
+                        scheduleAt(timeMs + Math.max(1, step()));
+                    }
+                }
+            });
+        }
+    }
+
+    void setPaused(boolean paused) {
+        isPaused = paused;
+        log.getConnection().setPaused(paused);
+        wake();
+    }
+
+    void kill() {
+        isDead = true;
+        log.getConnection().kill();
+    }
+
+    boolean isAlive() {
+        return !isDead;
+    }
+
+    boolean isRunning(int partition) {
+        return !isDead
+                && !isPaused
+                && copies.containsKey(partition)
+                && copies.get(partition).phase == PhaseName.RUNNING;
+    }
+
+    boolean isStandby(int partition) {
+        return !isDead && copies.containsKey(partition) && copies.get(partition).phase == PhaseName.STANDBY;
+    }
+
+    @Override
+    protected void runStep() {
+        control.poll(partition -> {
+            if (control.getTask(partition).isOwner(id)
+                    || control.getTask(partition).isStandby(id)) {
+                copies.computeIfAbsent(partition, key -> new Copy());
+            }
+        });
+        if (placement == null && !control.isCaughtUp()) {
+            return;
+        }
+        if (placement == null) {
+            LogDescription description = application.cluster.describeTopics(ModelApplication.TOPICS.listAll());
+            placement = new PlacementActor(new PlacementContext(
+                    id,
+                    settings,
+                    ModelApplication.TOPICS,
+                    application.taskCount,
+                    log,
+                    control,
+                    this::createReport,
+                    () -> description,
+                    scheduler,
+                    scheduler.getRandom().split(),
+                    this::wake));
+        }
+        if (stalledSinceMs == Long.MAX_VALUE) {
+            copies.forEach(this::advanceCopy);
+        }
+        long startNanos = System.nanoTime();
+        scheduleStep(placement.step());
+        long stepNanos = System.nanoTime() - startNanos;
+        cpuNanos += stepNanos;
+        maxStepNanos = Math.max(maxStepNanos, stepNanos);
+        if (isLeaving
+                && copies.entrySet().stream()
+                        .noneMatch(copy -> control.getTask(copy.getKey()).claims().stream()
+                                        .anyMatch(
+                                                claim -> claim.value().worker().equals(id))
+                                || control.getTask(copy.getKey()).isOwner(id))) {
+            isDead = true;
+            var unused = placement.announceExit().thenRun(this::kill);
+        }
+    }
+
+    private void advanceCopy(int partition, Copy copy) {
+        TaskControl task = control.getTask(partition);
+        boolean isOwner = task.isOwner(id);
+        boolean hasClaim =
+                task.claims().stream().anyMatch(claim -> claim.value().equals(copy.claim));
+        if (copy.claim != null && (!isOwner || (copy.phase == PhaseName.RUNNING && !hasClaim))) {
+            var unused = writer.appendTombstone(copy.claim);
+            copy.claim = null;
+            copy.phase = PhaseName.STANDBY;
+        }
+        if (!isOwner && !task.isStandby(id)) {
+            copy.phase = PhaseName.CLOSED;
+            return;
+        }
+        if (copy.phase == PhaseName.CLOSED) {
+            boolean isEmptyLog = !application.startedPartitions.contains(partition);
+            copy.readyMs = getNowMs() + (disk.contains(partition) || isEmptyLog ? REPLAY_MS : REBUILD_MS);
+        }
+        boolean isReady = hasReached(copy.readyMs);
+        if (isReady) {
+            disk.add(partition);
+        }
+        List<Logged<Claim>> others = task.claims().stream()
+                .filter(claim -> !claim.value().equals(copy.claim))
+                .toList();
+        if (isOwner
+                && copy.claim == null
+                && others.stream()
+                        .allMatch(claim -> claim.value().worker().equals(id)
+                                || task.placement().value().revokedClaims().contains(claim.offset()))) {
+            others.forEach(claim -> writer.appendTombstone(claim.value()).isDone());
+            copy.claim = new Claim(
+                    partition,
+                    application.createId(),
+                    id.processId(),
+                    id,
+                    task.placement().offset());
+            var unused = writer.append(copy.claim);
+        }
+        if (copy.claim == null) {
+            copy.phase = isReady ? PhaseName.STANDBY : PhaseName.RESTORING;
+        } else if (isReady && hasClaim && others.isEmpty()) {
+            copy.phase = PhaseName.RUNNING;
+            copy.processedCount = (long) (application.rates[partition] * getNowMs() / 1000);
+            application.startedPartitions.add(partition);
+        } else if (copy.phase != PhaseName.RUNNING) {
+            copy.phase = PhaseName.ACQUIRING;
+        }
+    }
+
+    private WorkerReport createReport() {
+        List<CopyReport> reports = new ArrayList<>();
+        copies.forEach((partition, copy) -> {
+            long lag = END_OFFSET * Math.max(0, copy.readyMs - getNowMs()) / REBUILD_MS;
+            long offset = copy.phase != PhaseName.CLOSED ? END_OFFSET - lag : disk.contains(partition) ? 0 : -1;
+            reports.add(new CopyReport(partition, copy.phase, offset, lag, 0, null, false, copy.processedCount, 0));
+        });
+        return new WorkerReport(Math.max(0, getNowMs() - stalledSinceMs), isLeaving, reports);
+    }
+}

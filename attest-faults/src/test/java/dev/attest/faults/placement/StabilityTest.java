@@ -1,0 +1,111 @@
+package dev.attest.faults.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Events that must move no task, or must stop moving tasks. */
+class StabilityTest {
+    private static final String SEEDS = "dev.attest.faults.placement.FailoverTest#listSeeds";
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void outagesOfHeartbeatAndControlPartitionsMoveNothing(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+        SimulatedPartition heartbeat = application.cluster.getPartition(ModelApplication.TOPICS.getHeartbeat());
+        SimulatedPartition control = application.cluster.getPartition(ModelApplication.TOPICS.getControl());
+
+        for (List<SimulatedPartition> partitions :
+                List.of(List.of(heartbeat), List.of(control), List.of(heartbeat, control))) {
+            partitions.forEach(SimulatedPartition::beginOutage);
+            application.scheduler.runFor(application.scheduler.drawLogUniform(30_000) + 500);
+            partitions.forEach(SimulatedPartition::endOutage);
+            application.scheduler.runFor(5_000);
+        }
+
+        assertThat(application.placementCount).isZero();
+        application.findOrdinaryWorker().kill();
+        assertThat(application.waitUntilRunning()).isLessThan(1_150);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void workersThatReconnectLateAfterAnOutageKeepTheirTasks(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+        List<ModelWorker> workers = application.listLiveWorkers();
+        workers.forEach(worker -> worker.log.getConnection().setBlocked(true, true));
+        application.scheduler.runFor(5_000);
+
+        for (ModelWorker worker : workers) {
+            application.scheduler.schedule(
+                    application.scheduler.getRandom().nextInt(2_000),
+                    () -> worker.log.getConnection().setBlocked(false, false));
+        }
+        application.scheduler.runFor(20_000);
+
+        assertThat(application.placementCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void workersThatStallTogetherKeepTheirTasks(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+        List<ModelWorker> workers = application.listLiveWorkers();
+
+        workers.subList(0, 2).forEach(worker -> worker.stalledSinceMs = application.scheduler.getMonotonicMs());
+        application.scheduler.runFor(20_000);
+        workers.subList(2, 6).forEach(worker -> worker.stalledSinceMs = application.scheduler.getMonotonicMs());
+        application.scheduler.runFor(100_000);
+
+        assertThat(application.placementCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void clonedDiskBecomesAnotherWorker(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 1 + seed % 4, 1);
+        application.startSuccessor(application.listSuccession().get(0));
+        application.scheduler.runFor(30_000);
+        application.resetCounters();
+
+        application.scheduler.runFor(60_000);
+
+        assertThat(application.placementCount).isZero();
+        assertThat(application.isRunning()).isTrue();
+        assertThat(application.listLiveWorkers())
+                .allSatisfy(worker -> assertThat(application.listTasks(worker)).isNotEmpty());
+    }
+
+    @Test
+    void balancesByMeasuredLoadAndThenStaysStill() {
+        ModelApplication application = ModelApplication.start(1, 16, 4, 1);
+        Arrays.fill(application.rates, 1_000);
+        application.rates[5] = 30_000;
+        application.scheduler.runFor(180_000);
+        assertThat(application.listTasks(application.getOwner(5))).containsExactly(5);
+        application.resetCounters();
+
+        application.scheduler.runFor(300_000);
+
+        assertThat(application.placementCount).isZero();
+    }
+
+    @Test
+    void ignoresUnreadableHeartbeats() {
+        ModelApplication application = ModelApplication.start(1, 8, 4, 1);
+
+        for (byte[] value : Arrays.asList(null, new byte[0], new byte[] {1, 2, 3}, new byte[] {99})) {
+            application.cluster.append(
+                    new ProducerRecord<>(ModelApplication.TOPICS.getHeartbeat().topic(), 0, null, value));
+        }
+        application.findOrdinaryWorker().kill();
+
+        assertThat(application.waitUntilRunning()).isLessThan(1_150);
+    }
+}

@@ -1,0 +1,204 @@
+package dev.attest.placement.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.WorkerId;
+import dev.attest.placement.plan.ModelCluster.Worker;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static ModelCluster startCluster(int taskCount, int workerCount, int brokerCount, int standbyCount) {
+        ModelCluster cluster = new ModelCluster(1, taskCount, brokerCount, standbyCount);
+        cluster.addWorkers(workerCount);
+        cluster.converge();
+        return cluster;
+    }
+
+    private static List<WorkerId> listOwners(ModelCluster cluster, List<Integer> partitions) {
+        return partitions.stream()
+                .map(partition -> cluster.placements[partition].owner())
+                .toList();
+    }
+
+    @Test
+    void placesEachTaskOnceAtFirstStart() {
+        ModelCluster cluster = startCluster(2048, 160, 12, 1);
+
+        assertThat(cluster.ownerChangeCount).isEqualTo(2048);
+        assertThat(cluster.restoreCount)
+                .as("under 1 in 100 standbys is relocated")
+                .isBetween(2 * 2048, 2 * 2048 + 20);
+        for (Worker worker : cluster.listAvailable()) {
+            assertThat(cluster.listTasks(worker)).hasSizeBetween(12, 13);
+            assertThat(cluster.countLeaders(worker)).isLessThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    void spreadsTasksOfDeadWorkerOverWarmStandbys() {
+        ModelCluster cluster = startCluster(2048, 160, 12, 1);
+        Worker victim = cluster.listAvailable().get(7);
+        List<Integer> partitions = cluster.listTasks(victim);
+        victim.status = Member.Status.ABSENT;
+
+        assertThat(cluster.applyPlan().placements()).hasSameSizeAs(partitions);
+
+        assertThat(listOwners(cluster, partitions)).doesNotHaveDuplicates().doesNotContain(victim.id);
+        cluster.converge();
+        assertThat(cluster.restoreCount)
+                .as("copies made for a worker that may return")
+                .isZero();
+    }
+
+    @Test
+    void returnsTasksToRestartedWorkerWithoutCopyingState() {
+        ModelCluster cluster = startCluster(64, 8, 3, 1);
+        Worker victim = cluster.listAvailable().get(0);
+        victim.status = Member.Status.ABSENT;
+        cluster.converge();
+
+        Worker restarted = cluster.restartWorker(victim);
+        cluster.converge();
+
+        assertThat(cluster.restoreCount).isZero();
+        assertThat(cluster.listTasks(restarted)).hasSize(8);
+    }
+
+    @Test
+    void givesTasksBackToTheirDisksAfterRestartOfAllWorkers() {
+        ModelCluster cluster = startCluster(64, 8, 3, 1);
+        List<List<Integer>> expected =
+                cluster.listAvailable().stream().map(cluster::listTasks).toList();
+
+        cluster.listAvailable().forEach(cluster::restartWorker);
+        cluster.converge();
+
+        assertThat(cluster.listAvailable().stream().map(cluster::listTasks)).isEqualTo(expected);
+        assertThat(cluster.restoreCount).isZero();
+    }
+
+    @Test
+    void releasesTasksWhenAllWorkersLeaveAndRemembersTheirDisks() {
+        ModelCluster cluster = startCluster(16, 4, 3, 0);
+        List<Worker> workers = cluster.listAvailable();
+        List<List<Integer>> expected = workers.stream().map(cluster::listTasks).toList();
+
+        workers.forEach(worker -> worker.status = Member.Status.LEAVING);
+        cluster.converge();
+        assertThat(cluster.placements).allMatch(placement -> placement.owner() == null);
+        workers.forEach(cluster::restartWorker);
+        cluster.converge();
+
+        assertThat(cluster.listAvailable().stream().map(cluster::listTasks)).isEqualTo(expected);
+    }
+
+    @Test
+    void switchesFromRebuildToReturningDisk() {
+        ModelCluster cluster = startCluster(8, 2, 1, 0);
+        Worker victim = cluster.listAvailable().get(0);
+        List<Integer> partitions = cluster.listTasks(victim);
+        victim.status = Member.Status.ABSENT;
+        cluster.applyPlan();
+        cluster.advanceWorkers();
+        assertThat(listOwners(cluster, partitions)).doesNotContain(victim.id);
+        Worker rebuilder = cluster.listAvailable().get(0);
+
+        Worker restarted = cluster.restartWorker(victim);
+        cluster.scope = ClusterState.Scope.REPAIR;
+        for (int round = 0; round < 2; round++) {
+            partitions.forEach(partition ->
+                    rebuilder.copies.put(partition, ModelCluster.createCopy(partition, PhaseName.ACQUIRING, 10)));
+            cluster.applyPlan();
+            cluster.advanceWorkers();
+        }
+
+        assertThat(listOwners(cluster, partitions)).containsOnly(restarted.id);
+    }
+
+    @Test
+    void movesTaskOffBlockedCopyForGood() {
+        ModelCluster cluster = startCluster(2, 2, 1, 1);
+        Worker worker = cluster.workers.get(cluster.placements[0].owner());
+        worker.copies.put(0, new CopyReport(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
+
+        cluster.converge();
+
+        assertThat(cluster.placements[0].owner()).isNotEqualTo(worker.id);
+        assertThat(cluster.placements[0].standbys()).isEmpty();
+    }
+
+    @Test
+    void keepsHaltedTaskInPlace() {
+        ModelCluster cluster = startCluster(2, 1, 1, 0);
+        Worker worker = cluster.listAvailable().get(0);
+        worker.copies.replaceAll((partition, copy) -> ModelCluster.createCopy(partition, PhaseName.HALTED, 5));
+        cluster.addWorkers(1);
+
+        assertThat(cluster.applyPlan().placements()).isEmpty();
+    }
+
+    @Test
+    void revokesClaimThatLiveWorkerFailsToRelease() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Placement before = cluster.placements[0];
+        cluster.placements[0] = new Placement(0, before.standbys().get(0), List.of(before.owner()), List.of());
+
+        assertThat(Planner.computePlan(cluster.createState(ClaimRevoker.RELEASE_TIMEOUT_MS - 1))
+                        .placements())
+                .isEmpty();
+        assertThat(Planner.computePlan(cluster.createState(ClaimRevoker.RELEASE_TIMEOUT_MS))
+                        .placements())
+                .singleElement()
+                .satisfies(placement -> assertThat(placement.revokedClaims()).hasSize(1));
+    }
+
+    @Test
+    void scalesOutWithFewMoves() {
+        ModelCluster cluster = startCluster(512, 32, 6, 1);
+
+        cluster.addWorkers(8);
+        cluster.converge();
+
+        assertThat(cluster.ownerChangeCount).as("the new workers' share is 102").isBetween(96, 110);
+        assertThat(cluster.listAvailable()).allMatch(worker -> cluster.countLeaders(worker) <= 2);
+    }
+
+    @Test
+    void givesHotTaskItsOwnWorker() {
+        ModelCluster cluster = startCluster(16, 4, 1, 1);
+        cluster.weights[0] = 10;
+
+        cluster.converge();
+
+        assertThat(cluster.listTasks(cluster.workers.get(cluster.placements[0].owner())))
+                .containsExactly(0);
+        assertThat(cluster.ownerChangeCount).isBetween(3, 4);
+    }
+
+    @Test
+    void regroupsTasksAfterLeadersMove() {
+        ModelCluster cluster = startCluster(512, 40, 6, 1);
+        Arrays.setAll(cluster.leaders, partition -> cluster.random.nextInt(6));
+        Arrays.setAll(cluster.weights, partition -> 0.5 + cluster.random.nextDouble());
+
+        cluster.converge();
+
+        assertThat(cluster.listAvailable()).allMatch(worker -> cluster.countLeaders(worker) <= 2);
+    }
+
+    @Test
+    void spreadsTasksOverThousandWorkersThatJoinGradually() {
+        ModelCluster cluster = startCluster(2048, 100, 12, 1);
+
+        cluster.addWorkers(900);
+        cluster.converge();
+
+        assertThat(cluster.listAvailable())
+                .allSatisfy(worker -> assertThat(cluster.listTasks(worker)).hasSizeBetween(2, 3));
+    }
+}
