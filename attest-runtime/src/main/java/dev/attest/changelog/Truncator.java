@@ -2,17 +2,23 @@ package dev.attest.changelog;
 
 import dev.attest.control.LogMonitor;
 import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.InputPosition;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the changelog records that no rebuild needs: up to a rebuild start taken from a committed record, after a
- * delay that lets a returning disk still replay.
+ * Deletes the records of one partition that no task needs: up to an offset taken from a committed record, after a delay
+ * that lets a returning disk still replay.
  */
 public final class Truncator {
     private static final Logger LOGGER = LoggerFactory.getLogger(Truncator.class);
@@ -21,6 +27,8 @@ public final class Truncator {
 
     private record Sample(long timeMs, long offset) {}
 
+    private final TopicPartition partition;
+    private final ToLongFunction<CommitHeader> firstNeededOffset;
     private final long delayMs;
     private final Deque<Sample> samples = new ArrayDeque<>();
     private long nextSampleMs = Long.MIN_VALUE;
@@ -28,26 +36,47 @@ public final class Truncator {
     private long dueOffset;
     private long checkTicket = -1;
 
-    public Truncator(long delayMs) {
+    private Truncator(TopicPartition partition, ToLongFunction<CommitHeader> firstNeededOffset, long delayMs) {
+        this.partition = partition;
+        this.firstNeededOffset = firstNeededOffset;
         this.delayMs = delayMs;
     }
 
-    /** Notes the rebuild start of a checkpoint, so that truncation never passes this copy's own manifest. */
+    /** Returns one task's truncators: the changelog's, to the rebuild start, and each managed input's, to its position. */
+    public static List<Truncator> createAll(Topics topics, int partition, long delayMs) {
+        List<Truncator> all = new ArrayList<>();
+        all.add(new Truncator(
+                new TopicPartition(topics.getChangelog(), partition),
+                header -> header.rebuildStart().offset(),
+                delayMs));
+        for (String topic : topics.managed()) {
+            all.add(new Truncator(
+                    new TopicPartition(topic, partition),
+                    header -> header.progress()
+                            .positions()
+                            .getOrDefault(topic, new InputPosition(0, -1))
+                            .offset(),
+                    delayMs));
+        }
+        return all;
+    }
+
+    /** Notes the first offset that a checkpoint needs, so that truncation never passes this copy's own manifest. */
     public void observeCheckpoint(@Nullable CommitPoint durableCommit, long nowMs) {
         while (!samples.isEmpty() && nowMs - samples.getFirst().timeMs() >= delayMs) {
             dueOffset = samples.removeFirst().offset();
         }
         if (durableCommit != null
                 && nowMs >= nextSampleMs
-                && durableCommit.header().rebuildStart().offset() > sampledOffset) {
-            sampledOffset = durableCommit.header().rebuildStart().offset();
+                && firstNeededOffset.applyAsLong(durableCommit.header()) > sampledOffset) {
+            sampledOffset = firstNeededOffset.applyAsLong(durableCommit.header());
             samples.addLast(new Sample(nowMs, sampledOffset));
             nextSampleMs = nowMs + Math.max(MIN_SAMPLE_INTERVAL_MS, delayMs / SAMPLES_PER_DELAY);
         }
     }
 
     /** Deletes what is due, after a new comparison of the topic IDs. Only a running task calls it. */
-    public void truncate(TopicPartition partition, Log log, LogMonitor monitor) {
+    public void truncate(Log log, LogMonitor monitor) {
         if (dueOffset == 0) {
             return;
         }

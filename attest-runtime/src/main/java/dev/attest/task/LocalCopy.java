@@ -8,6 +8,7 @@ import dev.attest.store.Evidence;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.UnsupportedFormatException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ final class LocalCopy {
 
     private final int partition;
     private final TaskContext context;
-    private final Truncator truncator;
+    private final List<Truncator> truncators;
     private @Nullable TaskStore store;
     private @Nullable String damage;
     private @Nullable String rebuildReason;
@@ -31,7 +32,8 @@ final class LocalCopy {
     LocalCopy(int partition, TaskContext context) {
         this.partition = partition;
         this.context = context;
-        truncator = new Truncator(context.settings().truncationDelayMs());
+        truncators = Truncator.createAll(
+                context.program().getTopics(), partition, context.settings().truncationDelayMs());
     }
 
     /**
@@ -121,8 +123,11 @@ final class LocalCopy {
         }
     }
 
-    Truncator getTruncator() {
-        return truncator;
+    /** Deletes the log records that are due. Only a running task calls it. */
+    void truncateLog() {
+        for (Truncator truncator : truncators) {
+            truncator.truncate(context.log(), context.monitor());
+        }
     }
 
     /** Runs the store's maintenance when it is due, and at once while memory waits for it. */
@@ -131,7 +136,9 @@ final class LocalCopy {
         if (store != null && damage == null && (nowMs >= nextMaintenanceMs || store.isBackpressured())) {
             nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
             store.runMaintenance(nowMs);
-            truncator.observeCheckpoint(store.getDurableCommit(), nowMs);
+            for (Truncator truncator : truncators) {
+                truncator.observeCheckpoint(store.getDurableCommit(), nowMs);
+            }
             diskBytes = store.getDiskBytes();
         }
     }

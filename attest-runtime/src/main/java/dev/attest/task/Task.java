@@ -232,7 +232,7 @@ public final class Task {
             reporter.markWaiting(host.getNowMs());
         }
         reads.answerAll(copy.open());
-        copy.getTruncator().truncate(changelogPartition, context.log(), context.monitor());
+        copy.truncateLog();
         return phase;
     }
 

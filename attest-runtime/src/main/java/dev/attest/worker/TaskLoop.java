@@ -24,6 +24,8 @@ final class TaskLoop extends Loop implements TaskHost {
     private static final long RESTORE_BYTES_PER_STEP = 256 << 10;
 
     private static final long OFFSET_PUBLISH_INTERVAL_MS = 1_000;
+    /** Repairs a lost or expired copy of the offsets of idle tasks. */
+    private static final long OFFSET_REPUBLISH_INTERVAL_MS = 15_000;
 
     private final TaskContext context;
     private final RandomGenerator random;
@@ -37,6 +39,7 @@ final class TaskLoop extends Loop implements TaskHost {
     private volatile long stalledSinceMs = Long.MAX_VALUE;
     private long restoreBudgetBytes;
     private long nextPublishMs = Long.MIN_VALUE;
+    private long nextRepublishMs = Long.MIN_VALUE;
     private int firstIndex;
 
     TaskLoop(TaskContext context, RandomGenerator random, BooleanSupplier isClosing) {
@@ -128,7 +131,8 @@ final class TaskLoop extends Loop implements TaskHost {
                     .forEach((topic, position) ->
                             offsets.put(new TopicPartition(topic, task.getPartition()), position.offset()));
         }
-        if (!offsets.isEmpty() && !offsets.equals(publishedOffsets)) {
+        if (!offsets.isEmpty() && (!offsets.equals(publishedOffsets) || getNowMs() >= nextRepublishMs)) {
+            nextRepublishMs = getNowMs() + OFFSET_REPUBLISH_INTERVAL_MS;
             context.log().publishOffsets(offsets);
         }
         publishedOffsets = offsets;
