@@ -3,19 +3,28 @@ package dev.attest.api;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
-/** One committed input record. A null key or value in Kafka is null here, and is not passed to the Serde. */
+/** One committed record of a topic. A null key or value in Kafka is null here, and is not passed to the Serde. */
 public final class InputRecord<K, V> {
     private final ConsumerRecord<byte[], byte[]> source;
     private final @Nullable K key;
     private final @Nullable V value;
 
-    /** Pairs a Kafka record with its deserialized key and value. */
-    public InputRecord(ConsumerRecord<byte[], byte[]> source, @Nullable K key, @Nullable V value) {
+    private InputRecord(ConsumerRecord<byte[], byte[]> source, @Nullable K key, @Nullable V value) {
         this.source = source;
         this.key = key;
         this.value = value;
+    }
+
+    /** Deserializes a Kafka record, and throws whatever the deserializers throw. */
+    public static <K, V> InputRecord<K, V> deserialize(
+            ConsumerRecord<byte[], byte[]> source, Deserializer<K> keys, Deserializer<V> values) {
+        return new InputRecord<>(
+                source,
+                source.key() == null ? null : keys.deserialize(source.topic(), source.headers(), source.key()),
+                source.value() == null ? null : values.deserialize(source.topic(), source.headers(), source.value()));
     }
 
     public @Nullable K getKey() {

@@ -18,7 +18,7 @@ public record Topic<K, V>(String name, Serde<K> keySerde, Serde<V> valueSerde, b
         return new Topic<>(name, keySerde, valueSerde, false);
     }
 
-    /** Defines an input topic that the application creates, with one partition per task. */
+    /** Defines an input topic that the application creates, with one partition per task, and trims once processed. */
     public static <K, V> Topic<K, V> managed(String name, Serde<K> keySerde, Serde<V> valueSerde) {
         return new Topic<>(name, keySerde, valueSerde, true);
     }

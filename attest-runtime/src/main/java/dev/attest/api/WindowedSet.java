@@ -2,8 +2,8 @@ package dev.attest.api;
 
 /**
  * One task's share of a set of (key, member) pairs that expire, such as the IDs seen for each customer. A pair is
- * present while {@code floor(streamTimeMs / 1000) - floor(stampMs / 1000) <= windowSeconds}. Byte arrays that are passed
- * in must not be modified afterwards.
+ * present while {@code floor(streamTimeMs / 1000) - floor(stampMs / 1000) <= windowSeconds}. A serialized pair has at
+ * most 4,000 bytes. Byte arrays that are passed in must not be modified afterwards.
  */
 public interface WindowedSet<K, M> {
     boolean contains(K key, M member);

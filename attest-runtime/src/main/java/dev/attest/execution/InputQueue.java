@@ -19,11 +19,13 @@ final class InputQueue implements AutoCloseable {
     private InputPosition batchStart;
 
     private InputPosition batchEnd;
+    private long markedOffset;
 
     InputQueue(String topic, ExecutionContext context) {
         batchStart =
                 context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
         batchEnd = batchStart;
+        markedOffset = batchStart.offset();
         cursor = context.reader()
                 .openCursor(new TopicPartition(topic, context.partition()), batchStart, context.wakeup());
     }
@@ -65,6 +67,14 @@ final class InputQueue implements AutoCloseable {
         }
         ConsumerRecord<byte[], byte[]> last = records.get(index - 1);
         return new InputPosition(last.offset() + 1, last.leaderEpoch().orElse(NO_EPOCH));
+    }
+
+    void markPosition() {
+        markedOffset = getPosition().offset();
+    }
+
+    boolean hasMovedSinceMark() {
+        return getPosition().offset() != markedOffset;
     }
 
     long getLag() {

@@ -87,10 +87,7 @@ final class InputRunner<K, V> {
             ConsumerRecord<byte[], byte[]> source = queue.peek(index);
             groupBytes += StagedOutputs.getLength(source.value());
             try {
-                InputRecord<K, V> record = new InputRecord<>(
-                        source,
-                        source.key() == null ? null : keys.deserialize(topic, source.headers(), source.key()),
-                        source.value() == null ? null : values.deserialize(topic, source.headers(), source.value()));
+                InputRecord<K, V> record = InputRecord.deserialize(source, keys, values);
                 current.prefetch(record);
                 prepared.addLast(record);
             } catch (Throwable cause) {

@@ -23,6 +23,7 @@ final class PendingMembers implements WindowedSetBuffer, RecordTransaction.Parti
 
     @Override
     public boolean contains(byte[] key, byte[] member, long streamTimeSeconds) {
+        checkSize(key, member);
         if (first != null) {
             Addition probe = new Addition(key, member, 0);
             if (first.equals(probe) || (others != null && others.contains(probe))) {
@@ -38,6 +39,7 @@ final class PendingMembers implements WindowedSetBuffer, RecordTransaction.Parti
 
     @Override
     public void prefetch(byte[] key, byte[] member) {
+        checkSize(key, member);
         try {
             store.prefetch(key, member);
         } catch (RuntimeException e) {
@@ -72,6 +74,15 @@ final class PendingMembers implements WindowedSetBuffer, RecordTransaction.Parti
     public void discardWrites() {
         first = null;
         others = null;
+    }
+
+    /** An oversized pair is a bad record, not a failure of the store. Every addition follows a lookup of its pair. */
+    private static void checkSize(byte[] key, byte[] member) {
+        long pairBytes = (long) key.length + member.length;
+        if (pairBytes > MAX_PAIR_BYTES) {
+            throw new IllegalArgumentException("the key and the member of a windowed set have " + pairBytes
+                    + " bytes; the limit is " + MAX_PAIR_BYTES);
+        }
     }
 
     private void applyAddition(Addition addition) {

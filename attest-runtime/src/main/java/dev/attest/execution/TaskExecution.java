@@ -82,7 +82,10 @@ final class TaskExecution implements Execution {
 
     @Override
     public boolean hasStagedProgress() {
-        return hasUndrainedWork || !getProgress().equals(drainedProgress);
+        for (InputRunner<?, ?> input : inputs) {
+            hasUndrainedWork |= input.getQueue().hasMovedSinceMark();
+        }
+        return hasUndrainedWork;
     }
 
     @Override
@@ -94,6 +97,7 @@ final class TaskExecution implements Execution {
     public Staged drain() {
         drainedProgress = getProgress();
         hasUndrainedWork = false;
+        inputs.forEach(input -> input.getQueue().markPosition());
         return new Staged(scope.getOutputs().drainRecords(), drainedProgress);
     }
 
@@ -117,7 +121,8 @@ final class TaskExecution implements Execution {
     }
 
     private boolean processSlice(MergeGroup group, Scheduler dueWork) {
-        long deadlineMs = clock.getMonotonicMs() + SLICE_TIMEOUT_MS;
+        // The clock is first read after the first step, because most calls on a worker with many tasks find no work.
+        long deadlineMs = Long.MAX_VALUE;
         long units = 0;
         long nextClockRead = 1;
         while (units < SLICE_UNITS) {
@@ -128,10 +133,12 @@ final class TaskExecution implements Execution {
             hasUndrainedWork = true;
             units += stepUnits;
             if (units >= nextClockRead) {
-                if (clock.getMonotonicMs() >= deadlineMs) {
+                long nowMs = clock.getMonotonicMs();
+                if (nowMs >= deadlineMs) {
                     break;
                 }
-                nextClockRead = units + UNITS_PER_CLOCK_READ;
+                deadlineMs = Math.min(deadlineMs, nowMs + SLICE_TIMEOUT_MS);
+                nextClockRead = Math.min(2 * units, units + UNITS_PER_CLOCK_READ);
             }
         }
         return units > 0;

@@ -15,11 +15,17 @@ import org.slf4j.LoggerFactory;
 /** Drives each loop of a worker on a thread of its own. */
 public final class WorkerThreads {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerThreads.class);
+    private static final long THREAD_EXIT_TIMEOUT_MS = 5_000;
 
     private WorkerThreads() {}
 
-    /** Starts the threads. They end with {@link Worker#getTermination}; the last one closes any store left open. */
-    public static void start(Worker worker) {
+    /**
+     * Starts the threads. They end with {@link Worker#getTermination}; the last one closes any store left open.
+     *
+     * @return the worker's termination, delayed until the stores are closed or a thread is found to hang
+     */
+    public static CompletableFuture<Void> start(Worker worker) {
+        CompletableFuture<Void> storesClosed = new CompletableFuture<>();
         List<Loop> loops = worker.getActors();
         AtomicLong runningCount = new AtomicLong(loops.size());
         List<Thread> threads = new ArrayList<>();
@@ -30,6 +36,7 @@ public final class WorkerThreads {
                         runLoop(loop, isWoken, worker.getTermination());
                         if (runningCount.decrementAndGet() == 0) {
                             worker.closeStores();
+                            storesClosed.complete(null);
                         }
                     },
                     threads.isEmpty() ? "attest-control" : "attest-tasks-" + threads.size());
@@ -43,6 +50,11 @@ public final class WorkerThreads {
             threads.add(thread);
         }
         threads.forEach(Thread::start);
+        return worker.getTermination()
+                .exceptionally(failure -> null)
+                .thenCompose(
+                        ended -> storesClosed.completeOnTimeout(null, THREAD_EXIT_TIMEOUT_MS, TimeUnit.MILLISECONDS))
+                .thenCompose(closed -> worker.getTermination());
     }
 
     private static void runLoop(Loop loop, AtomicBoolean isWoken, CompletableFuture<Void> termination) {

@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.WindowedSetReader;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
@@ -9,7 +10,7 @@ import java.util.Arrays;
  */
 final class Members {
     /** The limit on the length of a key plus the length of its member, so that an entry fits in one block. */
-    static final int MAX_PAIR_BYTES = 4000;
+    static final int MAX_PAIR_BYTES = WindowedSetReader.MAX_PAIR_BYTES;
 
     static final int KIND_BITS = 2;
     static final int KIND_MASK = 3;

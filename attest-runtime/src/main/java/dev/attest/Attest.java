@@ -1,0 +1,48 @@
+package dev.attest;
+
+import dev.attest.api.Application;
+import dev.attest.config.AttestConfig;
+import dev.attest.config.ConfigurationException;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.log.LogException;
+import dev.attest.task.WorkerListener;
+import dev.attest.worker.Worker;
+
+/** Starts workers. Run any number of them with the same {@code application.id}; they share its tasks. */
+public final class Attest {
+    private Attest() {}
+
+    /**
+     * Locks the state directory, checks Kafka, creates missing internal topics, and starts a worker on its own threads.
+     * It returns before the worker has tasks.
+     *
+     * @throws ConfigurationException if the state directory is unusable or in use, or a topic or a setting is unsuitable
+     * @throws LogException if Kafka cannot be reached
+     */
+    public static RunningWorker start(Application application, AttestConfig config) {
+        return start(application, config, new WorkerListener() {});
+    }
+
+    /** Starts a worker that reports its events to {@code listener}. */
+    public static RunningWorker start(Application application, AttestConfig config, WorkerListener listener) {
+        ApplicationProgram program = new ApplicationProgram(application, config.getApplicationId());
+        WorkerResources resources = WorkerResources.open(config, program.getTopics());
+        try {
+            Worker worker = new Worker(config.getWorkerSettings(), program, resources.createEnvironment(listener));
+            return new RunningWorker(worker, program, resources);
+        } catch (RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Runs a worker until the JVM begins to shut down, for example on SIGTERM, and hands its tasks over before the JVM
+     * exits. Throws what {@link #start} and {@link RunningWorker#awaitTermination} throw.
+     */
+    public static void run(Application application, AttestConfig config) {
+        RunningWorker worker = start(application, config);
+        Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "attest-shutdown"));
+        worker.awaitTermination();
+    }
+}

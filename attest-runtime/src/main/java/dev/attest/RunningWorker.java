@@ -1,0 +1,63 @@
+package dev.attest;
+
+import dev.attest.api.CommittedState;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.worker.Worker;
+import dev.attest.worker.WorkerStatus;
+import dev.attest.worker.WorkerThreads;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** A worker that {@link Attest#start} has started. Thread-safe. */
+public final class RunningWorker implements AutoCloseable {
+    private final Worker worker;
+    private final ApplicationProgram program;
+    private final CompletableFuture<Void> termination;
+
+    RunningWorker(Worker worker, ApplicationProgram program, WorkerResources resources) {
+        this.worker = worker;
+        this.program = program;
+        termination = WorkerThreads.start(worker).whenComplete((result, failure) -> resources.close());
+    }
+
+    /** Returns the worker's health, and the phase, verdict and lag of each of its tasks. */
+    public WorkerStatus getStatus() {
+        return worker.getStatus();
+    }
+
+    /**
+     * Calls {@code function} with the committed state of one task. It runs on the task's thread, so it must be quick.
+     * The result fails with {@link IllegalStateException} unless the task is verified and running on this worker.
+     */
+    public <T> CompletableFuture<T> readCommitted(int partition, Function<CommittedState, T> function) {
+        return worker.readCommitted(
+                partition, (reader, commit) -> function.apply(program.openCommittedState(reader, commit)));
+    }
+
+    /** Returns a future that completes once the worker has stopped and released its resources. */
+    public CompletableFuture<Void> getTermination() {
+        return termination.copy();
+    }
+
+    /** Waits until the worker has stopped, and throws the failure that stopped it, if any. */
+    public void awaitTermination() {
+        join(termination);
+    }
+
+    /** Hands the tasks over to other workers, and waits until the worker has stopped. Throws no earlier failure. */
+    @Override
+    public void close() {
+        worker.requestStop();
+        termination.exceptionally(failure -> null).join();
+    }
+
+    /** Waits for {@code future}, and throws its unchecked failure without a wrapper. */
+    static <T> T join(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.attest;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.config.ConfigurationException;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.runtime.Clock;
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreException;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.io.LocalFileSystem;
+import dev.attest.task.WorkerListener;
+import dev.attest.worker.WorkerEnvironment;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+
+/** The real log, state directory and background threads of one worker. */
+record WorkerResources(Log log, StateDirectory directory, ExecutorService background, SplittableRandom random)
+        implements AutoCloseable {
+    /** Opens the log and the directory in parallel: both are on the path from a restart to its first result. */
+    static WorkerResources open(AttestConfig config, Topics topics) {
+        StoreOptions options = StoreOptions.forMemoryBudget(config.getMemoryBudgetBytes());
+        ExecutorService background = Executors.newFixedThreadPool(
+                options.maxConcurrentMerges() + 1 + config.getWorkerSettings().threadCount(), createThreadFactory());
+        CompletableFuture<Log> log = CompletableFuture.supplyAsync(() -> KafkaLog.open(config, topics), background);
+        StateDirectory directory = null;
+        try {
+            SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+            directory = openDirectory(config, options, background, random);
+            return new WorkerResources(RunningWorker.join(log), directory, background, random);
+        } catch (RuntimeException e) {
+            var unused = log.thenAccept(Log::close);
+            if (directory != null) {
+                directory.close();
+            }
+            background.shutdown();
+            throw e;
+        }
+    }
+
+    WorkerEnvironment createEnvironment(WorkerListener listener) {
+        return new WorkerEnvironment(log, directory, Clock.SYSTEM, random, listener);
+    }
+
+    @Override
+    public void close() {
+        try (directory) {
+            log.close();
+        } finally {
+            background.shutdown();
+        }
+    }
+
+    private static StateDirectory openDirectory(
+            AttestConfig config, StoreOptions options, Executor background, RandomGenerator random) {
+        Path path = config.getStateDirectory().resolve(config.getApplicationId());
+        try {
+            return StateDirectories.open(new LocalFileSystem(), path, options, background, random);
+        } catch (StoreException e) {
+            throw new ConfigurationException("Cannot use " + AttestConfig.STATE_DIR + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static ThreadFactory createThreadFactory() {
+        AtomicInteger threadCount = new AtomicInteger();
+        return job -> {
+            Thread thread = new Thread(job, "attest-background-" + threadCount.incrementAndGet());
+            thread.setDaemon(true);
+            return thread;
+        };
+    }
+}
