@@ -1,0 +1,193 @@
+package dev.attest.testkit;
+
+import dev.attest.api.Application;
+import dev.attest.api.CommittedState;
+import dev.attest.api.InputRecord;
+import dev.attest.api.Topic;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.runtime.Clock;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an application on the production runtime and store, with Kafka, the disk and time simulated on the calling
+ * thread. The same calls always give the same results. Every topic has the same partition count.
+ */
+public final class TestDriver {
+    /** The application ID, which prefixes the names of managed topics. */
+    public static final String APPLICATION_ID = "test";
+
+    /** The worker's wall-clock time until {@link #setWallClock} changes it. */
+    public static final Instant START_TIME = Instant.parse("2100-01-01T00:00:00Z");
+
+    private static final int MAX_RECORD_BYTES = 1 << 20;
+    /** Longer than a fetch, a commit and its markers together. */
+    private static final long QUIET_PERIOD_MS = 3 * DriverWorker.COMMIT_INTERVAL_MS;
+
+    private static final long TIMEOUT_MS = 600_000;
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
+    private final Map<TopicPartition, Long> readOffsets = new HashMap<>();
+    private final int partitionCount;
+    private SimulatedDisk disk = new SimulatedDisk(1);
+    private long wallClockMs = START_TIME.toEpochMilli();
+    private ApplicationProgram program;
+    private DriverWorker worker;
+
+    /** Starts {@code application} with one task. */
+    public TestDriver(Application application) {
+        this(application, 1);
+    }
+
+    /** Starts {@code application} with {@code partitionCount} tasks. */
+    public TestDriver(Application application, int partitionCount) {
+        if (partitionCount < 1) {
+            throw new IllegalArgumentException("partitionCount is " + partitionCount + "; expected 1 or more");
+        }
+        this.partitionCount = partitionCount;
+        program = new ApplicationProgram(application, APPLICATION_ID);
+        cluster.createTopics(program.getTopics(), partitionCount, MAX_RECORD_BYTES);
+        worker = startWorker();
+    }
+
+    /** Appends a record to the partition of its key's hash. It is processed by the next call that says so. */
+    public <K, V> void send(
+            Topic<K, V> topic, @Nullable K key, @Nullable V value, long timestampMs, Header... headers) {
+        String name = topic.resolveName(APPLICATION_ID);
+        Headers allHeaders = new RecordHeaders(headers);
+        byte[] keyBytes = topic.keySerde().serializer().serialize(name, allHeaders, key);
+        byte[] valueBytes = topic.valueSerde().serializer().serialize(name, allHeaders, value);
+        cluster.append(new ProducerRecord<>(name, null, timestampMs, keyBytes, valueBytes, allHeaders));
+    }
+
+    /**
+     * Processes and commits all input.
+     *
+     * @throws TaskHaltedException once for each task that has halted; the other tasks carry on
+     */
+    public void processInput() {
+        long deadlineMs = scheduler.getMonotonicMs() + TIMEOUT_MS;
+        boolean wasSettled;
+        long changelogLength;
+        do {
+            if (scheduler.getMonotonicMs() > deadlineMs) {
+                throw new IllegalStateException(
+                        "the tasks are still busy after " + TIMEOUT_MS + " ms of simulated time");
+            }
+            wasSettled = worker.isSettled(partitionCount);
+            changelogLength = getChangelogLength();
+            scheduler.runFor(QUIET_PERIOD_MS);
+        } while (!wasSettled || changelogLength != getChangelogLength() || !worker.isSettled(partitionCount));
+        worker.throwNextHalt();
+    }
+
+    /** {@linkplain #processInput Processes} all input, and returns the topic's new committed records, by partition. */
+    public <K, V> List<InputRecord<K, V>> readOutput(Topic<K, V> topic) {
+        processInput();
+        String name = topic.resolveName(APPLICATION_ID);
+        List<InputRecord<K, V>> records = new ArrayList<>();
+        for (int index = 0; index < partitionCount; index++) {
+            TopicPartition partition = new TopicPartition(name, index);
+            for (var record : cluster.getPartition(partition).readCommitted(readOffsets.getOrDefault(partition, 0L))) {
+                records.add(InputRecord.deserialize(
+                        record,
+                        topic.keySerde().deserializer(),
+                        topic.valueSerde().deserializer()));
+                readOffsets.put(partition, record.offset() + 1);
+            }
+        }
+        return records;
+    }
+
+    /** {@linkplain #processInput Processes} all input, and calls {@code function} with one task's committed state. */
+    public <T> T readCommitted(int partition, Function<CommittedState, T> function) {
+        processInput();
+        CompletableFuture<T> result = worker.readCommitted(
+                partition, (reader, commit) -> function.apply(program.openCommittedState(reader, commit)));
+        if (!scheduler.runUntil(result::isDone, TIMEOUT_MS)) {
+            throw new IllegalStateException(
+                    "task " + partition + " did not answer within " + TIMEOUT_MS + " ms of simulated time");
+        }
+        return result.join();
+    }
+
+    /** Sets the worker's wall clock. A record that is more than one hour ahead of it does not advance stream time. */
+    public void setWallClock(Instant time) {
+        wallClockMs = time.toEpochMilli();
+    }
+
+    /**
+     * Lets the worker get partway through the input that was sent, cuts its power, and starts it again on the same disk.
+     * Uncommitted work and unsynced writes are lost.
+     */
+    public void crashAndRecover() {
+        crashWorker();
+        worker = startWorker();
+    }
+
+    /** Like {@link #crashAndRecover}, but on an empty disk, so that all state is rebuilt from the changelog. */
+    public void crashAndRebuild() {
+        crashWorker();
+        disk = new SimulatedDisk(scheduler.getRandom().nextLong());
+        worker = startWorker();
+    }
+
+    /** Like {@link #crashAndRecover}, but starts a new version of the application on the existing state. */
+    public void crashAndUpgrade(Application application) {
+        crashWorker();
+        program = new ApplicationProgram(application, APPLICATION_ID);
+        List<String> topics = program.getTopics().listAll();
+        Set<String> existing = cluster.describeTopics(topics).topics().keySet();
+        topics.stream()
+                .filter(topic -> !existing.contains(topic))
+                .forEach(topic -> cluster.createTopic(topic, partitionCount, MAX_RECORD_BYTES));
+        worker = startWorker();
+    }
+
+    private void crashWorker() {
+        scheduler.runFor(scheduler.getRandom().nextLong(2 * DriverWorker.COMMIT_INTERVAL_MS));
+        worker.kill();
+        disk.losePower();
+    }
+
+    private DriverWorker startWorker() {
+        Clock clock = new Clock() {
+            @Override
+            public long getMonotonicMs() {
+                return scheduler.getMonotonicMs();
+            }
+
+            @Override
+            public long getEpochMs() {
+                return wallClockMs;
+            }
+        };
+        return new DriverWorker(program, scheduler, clock, cluster, disk);
+    }
+
+    private long getChangelogLength() {
+        String changelog = program.getTopics().getChangelog();
+        return IntStream.range(0, partitionCount)
+                .mapToLong(index -> cluster.getPartition(new TopicPartition(changelog, index))
+                        .getOffsets()
+                        .end())
+                .sum();
+    }
+}
