@@ -1,5 +1,8 @@
 package dev.attest.store;
 
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of commit records, in changelog order. */
@@ -7,14 +10,53 @@ public final class CommitRecordDecoder {
     /** A complete record with a verified hash, and the changelog offset of its first part. */
     public record Decoded(CommitRecord record, long offset) {}
 
+    private boolean hasSeenLeadingPart;
+    private @Nullable ByteWriter body;
+    private long firstOffset;
+    private int nextIndex;
+    private int nextRemainingCount;
+
     /**
      * Adds one part and returns the record that it completes, if any. Parts before the first leading part are skipped,
-     * because a reader can start inside a record.
+     * because a reader can start inside a record. The record can keep {@code part}.
      *
      * @throws CorruptionException if a part is malformed or out of order, or the hash does not match
      * @throws UnsupportedFormatException if the format version is newer than this release
      */
     public @Nullable Decoded addPart(long offset, byte[] part) {
-        throw new UnsupportedOperationException("not implemented");
+        ByteReader input = new ByteReader(part);
+        int version = input.readByte();
+        if (version != EncodedCommitRecord.FORMAT_VERSION) {
+            String message = "the changelog record at offset " + offset + " has format version " + version
+                    + ", but this release reads " + EncodedCommitRecord.FORMAT_VERSION;
+            throw version == 0 ? new CorruptionException(message) : new UnsupportedFormatException(message);
+        }
+        int index = input.readVarInt();
+        int remainingCount = input.readVarInt();
+        if (index > 0 && !hasSeenLeadingPart) {
+            return null;
+        }
+        hasSeenLeadingPart = true;
+        if (index != nextIndex || (index > 0 && remainingCount != nextRemainingCount)) {
+            throw new CorruptionException("the changelog record at offset " + offset + " is part " + index + " with "
+                    + remainingCount + " more, expected part " + nextIndex);
+        }
+        if (index == 0 && remainingCount == 0) {
+            return new Decoded(EncodedCommitRecord.decode(input), offset);
+        }
+        if (body == null) {
+            body = new ByteWriter(part.length);
+            firstOffset = offset;
+        }
+        body.writeBytes(part, input.getPosition(), input.getRemaining());
+        if (remainingCount > 0) {
+            nextIndex++;
+            nextRemainingCount = remainingCount - 1;
+            return null;
+        }
+        ByteReader joined = new ByteReader(body.getArray(), 0, body.getLength());
+        body = null;
+        nextIndex = 0;
+        return new Decoded(EncodedCommitRecord.decode(joined), firstOffset);
     }
 }

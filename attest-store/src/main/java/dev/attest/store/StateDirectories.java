@@ -1,5 +1,6 @@
 package dev.attest.store;
 
+import dev.attest.store.engine.LockedStateDirectory;
 import dev.attest.store.io.FileSystem;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
@@ -21,6 +22,6 @@ public final class StateDirectories {
             StoreOptions options,
             Executor background,
             RandomGenerator random) {
-        throw new UnsupportedOperationException("not implemented");
+        return new LockedStateDirectory(fileSystem, applicationDirectory, options, background, random);
     }
 }

@@ -3,7 +3,7 @@ package dev.attest.store;
 /**
  * The limits of one state directory.
  *
- * @param memoryBudgetBytes shared by all tasks: a quarter for memtables, a quarter for caches, half for filters and indexes
+ * @param memoryBudgetBytes shared by all tasks: 1/4 for memtables, 5/8 for filters and indexes, 1/8 for caches
  * @param memtableBytes the memtable size of one task that starts a checkpoint
  * @param checkpointIntervalMs the longest time that an applied commit waits for a checkpoint
  * @param backgroundBytesPerSecond the average read rate of merges

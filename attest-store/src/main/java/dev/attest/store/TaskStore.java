@@ -1,6 +1,7 @@
 package dev.attest.store;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,12 @@ public interface TaskStore extends AutoCloseable {
 
     /** Returns a view of the last commit that excludes the write buffer. Valid until the next call on this store. */
     StateReader readCommitted();
+
+    /**
+     * Emits the complete committed state as the next commits of {@code chain}, each of about {@code targetBytes}. A copy
+     * that applies the first one discards its state, so the caller must commit all of them in one transaction.
+     */
+    void exportState(CommitChain chain, InputProgress progress, int targetBytes, Consumer<CommitRecord> records);
 
     long getDiskBytes();
 

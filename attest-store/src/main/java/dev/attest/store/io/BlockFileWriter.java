@@ -6,9 +6,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes a {@link BlockFile}. Used by one thread. An I/O error throws {@link StoreException}. */
-public final class BlockFileWriter implements AutoCloseable {
+public final class BlockFileWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(BlockFileWriter.class);
     private static final int BUFFER_BYTES = 16 * BlockFile.BLOCK_BYTES;
 
     private final FileSystem fileSystem;
@@ -22,7 +25,6 @@ public final class BlockFileWriter implements AutoCloseable {
     private long blockIndex;
     private long position;
     private @Nullable BlockFile result;
-    private boolean isClosed;
 
     /** Creates the file. {@code cancellationCheck} runs before each system call and can throw. */
     public BlockFileWriter(FileSystem fileSystem, Path directory, long id, Runnable cancellationCheck) {
@@ -83,10 +85,10 @@ public final class BlockFileWriter implements AutoCloseable {
         appendBuffer();
         try {
             file.sync();
+            file.close();
         } catch (IOException e) {
             throw describeFailure(e);
         }
-        close();
         result = BlockFile.open(fileSystem, directory, reference);
         return result;
     }
@@ -96,14 +98,15 @@ public final class BlockFileWriter implements AutoCloseable {
         return result;
     }
 
-    @Override
-    public void close() {
-        if (!isClosed) {
-            isClosed = true;
+    /** Closes the file, finished or not, without deleting it. Never throws. */
+    public void abandon() {
+        if (result != null) {
+            result.close();
+        } else {
             try {
                 file.close();
             } catch (IOException e) {
-                throw describeFailure(e);
+                LOG.warn("Cannot close an unfinished file in {}", directory, e);
             }
         }
     }

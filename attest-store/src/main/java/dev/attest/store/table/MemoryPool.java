@@ -27,6 +27,10 @@ public final class MemoryPool {
         return usedBytes.get();
     }
 
+    public int getAccountCount() {
+        return accountCount.get();
+    }
+
     /** Returns the limit divided by the number of open accounts. */
     public long getFairShareBytes() {
         return limitBytes / Math.max(1, accountCount.get());

@@ -1,0 +1,31 @@
+package dev.attest.store;
+
+import dev.attest.store.commit.EncodedCommitRecord;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a changelog partition, where an operator's tool appends commits as the holder of a claim.
+ *
+ * @param parent the last commit, or null to start a chain
+ * @param nextOffset an offset at or below that of the next record, and not below the log start
+ */
+public record CommitChain(@Nullable CommitHeader parent, long nextOffset, UUID sessionId, long claimOffset) {
+    /** Returns the sequence number and the offset bound of the next commit. */
+    public RebuildStart getNextPosition() {
+        return new RebuildStart(parent == null ? 1 : parent.sequence() + 1, nextOffset);
+    }
+
+    /** Returns the next commit, which sets the input progress and changes no store. */
+    public CommitRecord createProgressCommit(InputProgress progress) {
+        return EncodedCommitRecord.encode(
+                parent,
+                sessionId,
+                claimOffset,
+                progress,
+                parent == null ? getNextPosition() : parent.rebuildStart(),
+                false,
+                List.of());
+    }
+}

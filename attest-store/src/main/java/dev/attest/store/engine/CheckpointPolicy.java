@@ -1,0 +1,81 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.StoreOptions;
+import dev.attest.store.table.MemoryAccount;
+import dev.attest.store.table.MemoryPool;
+import java.util.random.RandomGenerator;
+
+/** Decides when a task checkpoints, and when it must stop adding data. */
+final class CheckpointPolicy implements AutoCloseable {
+    /** The changelog that a whole worker replays after a crash, in units of {@link StoreOptions#memtableBytes}. */
+    private static final int REPLAY_LIMIT = 8;
+
+    private static final long UNSET = Long.MIN_VALUE;
+
+    private final StoreOptions options;
+    private final MemoryPool pool;
+    private final MemoryAccount account;
+    private final long intervalMs;
+    private long activeBytes;
+    private long frozenBytes;
+    private long changelogBytes;
+    private long firstChangeTimeMs = UNSET;
+    private boolean isRequested;
+
+    CheckpointPolicy(StoreOptions options, MemoryPool pool, RandomGenerator random) {
+        this.options = options;
+        this.pool = pool;
+        account = pool.openAccount();
+        // Tasks that start together must not checkpoint together.
+        intervalMs = options.checkpointIntervalMs() - random.nextLong(options.checkpointIntervalMs() / 4 + 1);
+    }
+
+    void recordCommit(long recordBytes, long memtableBytes) {
+        changelogBytes += recordBytes;
+        account.reserve(memtableBytes - activeBytes);
+        activeBytes = memtableBytes;
+    }
+
+    void requestCheckpoint() {
+        isRequested = changelogBytes > 0;
+    }
+
+    boolean isDue(long nowMs, boolean isComplete) {
+        if (changelogBytes == 0) {
+            return false;
+        }
+        if (firstChangeTimeMs == UNSET) {
+            firstChangeTimeMs = nowMs;
+        }
+        long replayLimitBytes =
+                options.memtableBytes() * REPLAY_LIMIT / Math.min(pool.getAccountCount(), 16 * REPLAY_LIMIT);
+        return isRequested
+                || Math.abs(nowMs - firstChangeTimeMs) >= intervalMs
+                || activeBytes >= options.memtableBytes()
+                || (isComplete && changelogBytes >= replayLimitBytes)
+                || (2 * pool.getUsedBytes() > pool.getLimitBytes() && 2 * activeBytes > pool.getFairShareBytes());
+    }
+
+    /** True only while a checkpoint is due or running, so that it always ends. */
+    boolean isBackpressured() {
+        return activeBytes >= 2 * options.memtableBytes() || account.shouldShrink();
+    }
+
+    void recordFreeze() {
+        frozenBytes = activeBytes;
+        activeBytes = 0;
+        changelogBytes = 0;
+        firstChangeTimeMs = UNSET;
+        isRequested = false;
+    }
+
+    void recordFlush() {
+        account.release(frozenBytes);
+        frozenBytes = 0;
+    }
+
+    @Override
+    public void close() {
+        account.close();
+    }
+}

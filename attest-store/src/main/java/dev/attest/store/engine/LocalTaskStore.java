@@ -1,0 +1,207 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.Evidence;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.StoreException;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
+import dev.attest.store.WriteBuffer;
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.io.FileReference;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link TaskStore} of a {@link LockedStateDirectory}. */
+final class LocalTaskStore implements TaskStore {
+    private final SharedResources shared;
+    private final TaskIdentity identity;
+    private final TaskDirectory directory;
+    private final SplittableRandom random;
+    private final Runnable onClose;
+    private final Evidence evidence;
+    private TaskState state;
+    private Maintenance maintenance;
+    private @Nullable TaskWriteBuffer buffer;
+
+    /** Why only {@link #wipe} and {@link #close} are allowed, if so. */
+    private @Nullable String failure;
+
+    private boolean isClosed;
+
+    LocalTaskStore(
+            SharedResources shared, TaskIdentity identity, TaskDirectory directory, long seed, Runnable onClose) {
+        this.shared = shared;
+        this.identity = identity;
+        this.directory = directory;
+        this.onClose = onClose;
+        random = new SplittableRandom(seed);
+        state = createState();
+        maintenance = new Maintenance(shared, identity, directory, state, random);
+        try {
+            evidence = EvidenceCheck.checkDirectory(directory, actual -> identity, maintenance::loadManifest);
+            if (evidence.kind() == Evidence.Kind.INTACT || evidence.kind() == Evidence.Kind.ABSENT) {
+                directory.deleteUnnamedFiles(
+                        List.copyOf(maintenance.publisher.getLiveFiles().keySet()));
+            } else {
+                fail(evidence.detail());
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    @Override
+    public Evidence getEvidence() {
+        return evidence;
+    }
+
+    @Override
+    public @Nullable CommitPoint getLastCommit() {
+        return state.getLastCommit();
+    }
+
+    @Override
+    public @Nullable CommitPoint getDurableCommit() {
+        return maintenance.publisher.getDurableCommit();
+    }
+
+    @Override
+    public boolean isComplete() {
+        return state.isComplete();
+    }
+
+    @Override
+    public void apply(CommittedRecord committed) {
+        requireUsable();
+        EncodedCommitRecord record = (EncodedCommitRecord) committed.record();
+        state.requireChild(record.getHeader());
+        if (buffer != null && !buffer.consumeSealedLayer(record.getHeader())) {
+            dropBuffer();
+        }
+        if (record.isReset() && state.getLastCommit() != null) {
+            wipe();
+        }
+        runOrFail(() -> state.apply(record, committed.offset(), buffer));
+        maintenance.policy.recordCommit(record.getByteCount(), state.getMemtableBytes());
+    }
+
+    @Override
+    public boolean isBackpressured() {
+        return maintenance.policy.isBackpressured();
+    }
+
+    @Override
+    public void runMaintenance(long nowMs) {
+        runOrFail(() -> maintenance.advance(nowMs));
+    }
+
+    @Override
+    public void requestCheckpoint() {
+        maintenance.policy.requestCheckpoint();
+    }
+
+    @Override
+    public WriteBuffer openWriteBuffer(List<StoreDefinition> definitions) {
+        requireComplete();
+        dropBuffer();
+        runOrFail(() -> buffer = new TaskWriteBuffer(state, definitions));
+        return Objects.requireNonNull(buffer);
+    }
+
+    @Override
+    public StateReader readCommitted() {
+        requireUsable();
+        return state;
+    }
+
+    @Override
+    public void exportState(
+            CommitChain chain, InputProgress progress, int targetBytes, Consumer<CommitRecord> records) {
+        requireComplete();
+        StateExporter.exportState(state, chain, progress, targetBytes, records);
+    }
+
+    @Override
+    public long getDiskBytes() {
+        long byteCount = 0;
+        for (FileReference file : maintenance.publisher.getLiveFiles().keySet()) {
+            byteCount += file.getDiskBytes();
+        }
+        return byteCount;
+    }
+
+    @Override
+    public void wipe() {
+        if (isClosed) {
+            throw new IllegalStateException("the store is closed");
+        }
+        fail("the wipe failed");
+        directory.wipe();
+        state = createState();
+        maintenance = new Maintenance(shared, identity, directory, state, random);
+        failure = null;
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            fail("the store is closed");
+            onClose.run();
+        }
+    }
+
+    private TaskState createState() {
+        return new TaskState(
+                new TableFactories(shared.fileSystem(), shared.options(), shared.memory(), random.nextLong()));
+    }
+
+    /** Runs a step whose failure can leave the tables between two commits, so that nothing may be flushed afterwards. */
+    private void runOrFail(Runnable step) {
+        requireUsable();
+        try {
+            step.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            fail(e.toString());
+            throw e;
+        }
+    }
+
+    /** Cancels all jobs and releases all memory and descriptors. */
+    private void fail(String reason) {
+        failure = reason;
+        maintenance.close();
+        dropBuffer();
+        state.close();
+    }
+
+    private void dropBuffer() {
+        if (buffer != null) {
+            buffer.drop();
+            buffer = null;
+        }
+    }
+
+    private void requireUsable() {
+        if (failure != null) {
+            throw new StoreException("the store of task " + identity.partition() + " is unusable: " + failure, null);
+        }
+    }
+
+    private void requireComplete() {
+        requireUsable();
+        if (!state.isComplete()) {
+            throw new IllegalStateException("the rebuild of task " + identity.partition() + " is incomplete");
+        }
+    }
+}

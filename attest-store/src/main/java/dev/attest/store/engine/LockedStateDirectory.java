@@ -1,0 +1,139 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.CorruptionException;
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreException;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
+import dev.attest.store.io.FileSystem;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link StateDirectory} that {@link StateDirectories#open} returns. */
+public final class LockedStateDirectory implements StateDirectory {
+    private static final String LOCK_FILE_NAME = "LOCK";
+    private static final String ID_FILE_NAME = "DIRECTORY_ID";
+    private static final Logger LOG = LoggerFactory.getLogger(LockedStateDirectory.class);
+
+    private final SharedResources shared;
+    private final Path path;
+    private final SplittableRandom random;
+    private final Closeable lock;
+    private final UUID directoryId;
+    private final Map<Integer, Optional<TaskStore>> openTasks = new TreeMap<>();
+    private boolean isClosed;
+
+    public LockedStateDirectory(
+            FileSystem fileSystem, Path path, StoreOptions options, Executor executor, RandomGenerator seedSource) {
+        this.path = path.toAbsolutePath();
+        shared = SharedResources.create(fileSystem, options, executor);
+        random = new SplittableRandom(seedSource.nextLong());
+        UUID newId = new UUID(seedSource.nextLong(), seedSource.nextLong());
+        Closeable acquiredLock = null;
+        try {
+            fileSystem.createDirectories(this.path);
+            acquiredLock = fileSystem.tryLock(this.path.resolve(LOCK_FILE_NAME));
+            if (acquiredLock == null) {
+                throw new StoreException("state directory " + path + " is locked by another worker", null);
+            }
+            lock = acquiredLock;
+            directoryId = readOrCreateId(fileSystem, this.path, newId);
+        } catch (IOException e) {
+            if (acquiredLock != null) {
+                releaseLock(acquiredLock);
+            }
+            throw new StoreException("cannot open state directory " + path + ": " + e, e);
+        }
+    }
+
+    @Override
+    public UUID getDirectoryId() {
+        return directoryId;
+    }
+
+    @Override
+    public List<Integer> listPartitions() {
+        return TaskDirectory.listPartitions(shared.fileSystem(), path);
+    }
+
+    @Override
+    public TaskStore openTask(TaskIdentity identity) {
+        int partition = identity.partition();
+        long seed;
+        synchronized (this) {
+            if (isClosed || openTasks.putIfAbsent(partition, Optional.empty()) != null) {
+                throw new IllegalStateException(
+                        isClosed ? path + " is closed" : "task " + partition + " is already open");
+            }
+            seed = random.nextLong();
+        }
+        TaskStore store = new LocalTaskStore(
+                shared, identity, new TaskDirectory(shared.fileSystem(), path, partition), seed, () -> {
+                    synchronized (this) {
+                        openTasks.remove(partition);
+                    }
+                });
+        synchronized (this) {
+            openTasks.put(partition, Optional.of(store));
+        }
+        return store;
+    }
+
+    /** Closes the tasks that are still open, so that no job writes after the lock is released. */
+    @Override
+    public void close() {
+        List<TaskStore> stores;
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
+            stores = openTasks.values().stream().flatMap(Optional::stream).toList();
+        }
+        stores.forEach(TaskStore::close);
+        releaseLock(lock);
+    }
+
+    /** The ID only guides placement, so a damaged one is replaced. */
+    private static UUID readOrCreateId(FileSystem fileSystem, Path path, UUID newId) throws IOException {
+        try {
+            byte[] content = SmallFiles.readFile(fileSystem, path.resolve(ID_FILE_NAME));
+            if (content != null) {
+                return UUID.fromString(new String(content, StandardCharsets.US_ASCII).strip());
+            }
+        } catch (IllegalArgumentException | CorruptionException e) {
+            LOG.warn("Replacing the damaged {} of {}", ID_FILE_NAME, path);
+        }
+        // An ancestor with other entries existed before, so only its new entry needs a sync.
+        for (Path ancestor = path.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
+            fileSystem.syncDirectory(ancestor);
+            if (fileSystem.listDirectory(ancestor).size() > 1) {
+                break;
+            }
+        }
+        SmallFiles.replaceFile(fileSystem, path, ID_FILE_NAME, (newId + "\n").getBytes(StandardCharsets.US_ASCII));
+        return newId;
+    }
+
+    private static void releaseLock(Closeable lock) {
+        try {
+            lock.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot release the lock of a state directory", e);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.attest.store.engine;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.commit.HeaderCodec;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
+import dev.attest.store.io.FileReference;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The evidence of one task: these files are the state at {@code commit}.
+ *
+ * <pre>
+ * magic (4), format version (4), cluster ID, changelog topic ID (16), partition, base sequence number,
+ * commit hash (16), commit header, changelog offset, table count,
+ * each (store definition, file count, file references, length, section), XXH3-64 of the preceding bytes (8)
+ * </pre>
+ *
+ * @param baseSequence the first applied commit
+ */
+record Manifest(TaskIdentity identity, long baseSequence, CommitPoint commit, List<TableEntry> tables) {
+    static final String FILE_NAME = "MANIFEST";
+    private static final int MAGIC = 0x4E414D41;
+    private static final int FORMAT_VERSION = 1;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record TableEntry(StoreDefinition definition, List<FileReference> files, byte[] section) {}
+
+    byte[] encode() {
+        ByteWriter output = new ByteWriter(1024);
+        output.writeInt(MAGIC);
+        output.writeInt(FORMAT_VERSION);
+        output.writeString(identity.clusterId());
+        output.writeUuid(identity.changelogTopicId());
+        output.writeVarLong(identity.partition());
+        output.writeVarLong(baseSequence);
+        HeaderCodec.writeHash(output, commit.header().hash());
+        HeaderCodec.writeHeader(output, commit.header());
+        output.writeVarLong(commit.offset());
+        output.writeVarLong(tables.size());
+        for (TableEntry table : tables) {
+            HeaderCodec.writeDefinition(output, table.definition());
+            output.writeVarLong(table.files().size());
+            table.files().forEach(file -> file.writeTo(output));
+            output.writeSizedBytes(table.section());
+        }
+        output.writeLong(Hashing.xxh3_64().hashBytesToLong(output.getArray(), 0, output.getLength()));
+        return output.toByteArray();
+    }
+
+    /** Checks the checksum before the version, so that a damaged version is not mistaken for a newer format. */
+    static Manifest decode(byte[] bytes) {
+        int length = bytes.length - 8;
+        if (length < 8 || Bytes.getInt(bytes, 0) != MAGIC) {
+            throw new CorruptionException(
+                    FILE_NAME + " of " + bytes.length + " bytes is too short or lacks the magic number");
+        }
+        long actual = Hashing.xxh3_64().hashBytesToLong(bytes, 0, length);
+        if (actual != Bytes.getLong(bytes, length)) {
+            throw new CorruptionException(
+                    "%s has checksum %016x, expected %016x".formatted(FILE_NAME, actual, Bytes.getLong(bytes, length)));
+        }
+        ByteReader input = new ByteReader(bytes, 4, length);
+        int version = input.readInt();
+        if (version != FORMAT_VERSION) {
+            throw new UnsupportedFormatException(
+                    FILE_NAME + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
+        }
+        TaskIdentity identity = new TaskIdentity(input.readString(), input.readUuid(), input.readVarInt());
+        long baseSequence = input.readVarLong();
+        CommitPoint commit =
+                new CommitPoint(HeaderCodec.readHeader(input, HeaderCodec.readHash(input)), input.readVarLong());
+        List<TableEntry> tables = new ArrayList<>();
+        for (int tableCount = input.readCount(); tableCount > 0; tableCount--) {
+            StoreDefinition definition = HeaderCodec.readDefinition(input);
+            List<FileReference> files = new ArrayList<>();
+            for (int fileCount = input.readCount(); fileCount > 0; fileCount--) {
+                files.add(FileReference.readFrom(input));
+            }
+            tables.add(new TableEntry(definition, files, input.readSizedBytes()));
+        }
+        input.requireEnd();
+        return new Manifest(identity, baseSequence, commit, tables);
+    }
+
+    boolean isComplete() {
+        return baseSequence <= commit.header().rebuildStart().sequence();
+    }
+
+    List<FileReference> listFiles() {
+        return tables.stream().flatMap(table -> table.files().stream()).toList();
+    }
+}

@@ -1,0 +1,126 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.FileReference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Owns a task's open files. Publishes manifests one at a time, and deletes the files that they have replaced. */
+final class ManifestPublisher {
+    private final TaskDirectory directory;
+    private final Executor executor;
+    private final Map<FileReference, BlockFile> openFiles = new LinkedHashMap<>();
+
+    /** The files that the last staged manifest does not name. */
+    private final List<BlockFile> replacedFiles = new ArrayList<>();
+
+    /** The files that no manifest can name any more. */
+    private final List<BlockFile> obsoleteFiles = new ArrayList<>();
+
+    private @Nullable Manifest staged;
+    private @Nullable Manifest durable;
+    private @Nullable BackgroundJob job;
+    private Runnable onJobDone = () -> {};
+
+    ManifestPublisher(TaskDirectory directory, Executor executor) {
+        this.directory = directory;
+        this.executor = executor;
+    }
+
+    @Nullable
+    CommitPoint getDurableCommit() {
+        return durable == null ? null : durable.commit();
+    }
+
+    void setDurableManifest(Manifest manifest) {
+        durable = manifest;
+    }
+
+    /** Returns the files that the tables use. */
+    Map<FileReference, BlockFile> getLiveFiles() {
+        return openFiles;
+    }
+
+    BlockFile addFile(BlockFile file) {
+        if (openFiles.putIfAbsent(file.getReference(), file) != null) {
+            file.close();
+            throw new CorruptionException(file.getReference().getFileName() + " is named twice");
+        }
+        return file;
+    }
+
+    /** Makes {@code manifest} the next one to publish. */
+    void stageManifest(Manifest manifest) {
+        staged = manifest;
+        Set<FileReference> namedFiles = new HashSet<>(manifest.listFiles());
+        openFiles.values().removeIf(file -> !namedFiles.contains(file.getReference()) && replacedFiles.add(file));
+    }
+
+    /** Finishes and starts jobs. {@code isInUse} tells which files a flush or merge may still read. */
+    void advance(Predicate<FileReference> isInUse) {
+        while (job == null ? startJob(isInUse) : job.isDone()) {
+            if (job != null && job.isDone()) {
+                job.takeFiles();
+                job = null;
+                onJobDone.run();
+            }
+        }
+    }
+
+    void close() {
+        if (job != null) {
+            job.cancel();
+        }
+        Stream.of(openFiles.values(), replacedFiles, obsoleteFiles).forEach(files -> {
+            files.forEach(BlockFile::close);
+            files.clear();
+        });
+    }
+
+    private boolean startJob(Predicate<FileReference> isInUse) {
+        List<BlockFile> unusedFiles = obsoleteFiles.isEmpty()
+                ? List.of()
+                : obsoleteFiles.stream()
+                        .filter(file -> !isInUse.test(file.getReference()))
+                        .toList();
+        Manifest manifest = staged;
+        if (!unusedFiles.isEmpty()) {
+            onJobDone = () -> obsoleteFiles.removeAll(unusedFiles);
+            job = new BackgroundJob(
+                    directory,
+                    0,
+                    context -> unusedFiles.forEach(file -> {
+                        file.close();
+                        directory.deleteFile(file.getReference());
+                    }));
+        } else if (manifest != null) {
+            staged = null;
+            byte[] bytes = manifest.encode();
+            if (replacedFiles.isEmpty() && durable != null && Arrays.equals(bytes, durable.encode())) {
+                return false;
+            }
+            List<BlockFile> unnamedFiles = List.copyOf(replacedFiles);
+            onJobDone = () -> {
+                durable = manifest;
+                replacedFiles.removeAll(unnamedFiles);
+                obsoleteFiles.addAll(unnamedFiles);
+            };
+            job = new BackgroundJob(directory, 0, context -> directory.publishManifest(bytes));
+        } else {
+            return false;
+        }
+        executor.execute(job);
+        return true;
+    }
+}

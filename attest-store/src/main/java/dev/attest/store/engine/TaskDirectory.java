@@ -1,0 +1,144 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.StoreException;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.BlockFileWriter;
+import dev.attest.store.io.FileReference;
+import dev.attest.store.io.FileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory of one task. It owns the order of file-system operations that keeps the manifest true: a file is durable
+ * before a manifest names it, and is deleted only when no manifest that names it can return after a power loss.
+ */
+final class TaskDirectory {
+    private final FileSystem fileSystem;
+    private final Path parent;
+    private final Path path;
+    private volatile boolean isCreated;
+
+    TaskDirectory(FileSystem fileSystem, Path applicationDirectory, int partition) {
+        this.fileSystem = fileSystem;
+        parent = applicationDirectory;
+        path = applicationDirectory.resolve(Integer.toString(partition));
+    }
+
+    static List<Integer> listPartitions(FileSystem fileSystem, Path applicationDirectory) {
+        List<Integer> partitions = new ArrayList<>();
+        try {
+            for (String name : fileSystem.listDirectory(applicationDirectory)) {
+                if (name.matches("0|[1-9][0-9]{0,8}")
+                        && fileSystem
+                                .listDirectory(applicationDirectory.resolve(name))
+                                .contains(Manifest.FILE_NAME)) {
+                    partitions.add(Integer.parseInt(name));
+                }
+            }
+        } catch (IOException e) {
+            throw new StoreException("cannot list " + applicationDirectory + ": " + e, e);
+        }
+        Collections.sort(partitions);
+        return partitions;
+    }
+
+    @Nullable
+    Manifest readManifest() {
+        try {
+            byte[] bytes = SmallFiles.readFile(fileSystem, path.resolve(Manifest.FILE_NAME));
+            return bytes == null ? null : Manifest.decode(bytes);
+        } catch (IOException e) {
+            throw describeFailure("read the manifest", e);
+        }
+    }
+
+    BlockFile openFile(FileReference reference) {
+        return BlockFile.open(fileSystem, path, reference);
+    }
+
+    BlockFileWriter createFile(long id, Runnable cancellationCheck) {
+        try {
+            createDirectory();
+        } catch (IOException e) {
+            throw describeFailure("create the directory", e);
+        }
+        return new BlockFileWriter(fileSystem, path, id, cancellationCheck);
+    }
+
+    /** Publishes a manifest, all of whose files have synced content. */
+    void publishManifest(byte[] manifest) {
+        try {
+            createDirectory();
+            fileSystem.syncDirectory(path);
+            SmallFiles.replaceFile(fileSystem, path, Manifest.FILE_NAME, manifest);
+        } catch (IOException e) {
+            throw describeFailure("publish the manifest", e);
+        }
+    }
+
+    /** Deletes a file that the durable manifest does not name. */
+    void deleteFile(FileReference reference) {
+        try {
+            fileSystem.delete(path.resolve(reference.getFileName()));
+        } catch (IOException e) {
+            throw describeFailure("delete " + reference.getFileName(), e);
+        }
+    }
+
+    /** Revokes the manifest, then deletes all files. */
+    void wipe() {
+        try {
+            fileSystem.delete(path.resolve(Manifest.FILE_NAME));
+        } catch (IOException e) {
+            throw describeFailure("revoke the manifest", e);
+        }
+        deleteFilesExcept(List.of(), true);
+    }
+
+    /** Deletes what an earlier process left behind, given the files of the manifest that is visible now. */
+    void deleteUnnamedFiles(List<FileReference> namedFiles) {
+        deleteFilesExcept(namedFiles, false);
+    }
+
+    private void deleteFilesExcept(List<FileReference> namedFiles, boolean isManifestRevoked) {
+        Set<String> keptNames =
+                namedFiles.stream().map(FileReference::getFileName).collect(Collectors.toSet());
+        try {
+            List<String> names = fileSystem.listDirectory(path);
+            // The last rename or deletion of the manifest may be visible but not yet durable.
+            if (!names.isEmpty()
+                    || (isManifestRevoked
+                            && fileSystem
+                                    .listDirectory(parent)
+                                    .contains(path.getFileName().toString()))) {
+                fileSystem.syncDirectory(path);
+            }
+            for (String name : names) {
+                if ((name.endsWith(FileReference.SUFFIX) || name.endsWith(SmallFiles.TEMPORARY_SUFFIX))
+                        && !keptNames.contains(name)) {
+                    fileSystem.delete(path.resolve(name));
+                }
+            }
+        } catch (IOException e) {
+            throw describeFailure("delete unused files", e);
+        }
+    }
+
+    private void createDirectory() throws IOException {
+        if (!isCreated) {
+            fileSystem.createDirectories(path);
+            fileSystem.syncDirectory(parent);
+            isCreated = true;
+        }
+    }
+
+    private StoreException describeFailure(String action, IOException cause) {
+        return new StoreException("cannot " + action + " in " + path + ": " + cause, cause);
+    }
+}

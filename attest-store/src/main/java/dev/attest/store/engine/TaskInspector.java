@@ -1,0 +1,98 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.Evidence;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskReport;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.FileSystem;
+import dev.attest.store.table.TableSummary;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads task directories without locking or changing them. Meant for the disk of a stopped worker. */
+public final class TaskInspector {
+    private static final long MEMORY_BUDGET_BYTES = 64 << 20;
+
+    private final FileSystem fileSystem;
+    private final Path applicationDirectory;
+
+    public TaskInspector(FileSystem fileSystem, Path applicationDirectory) {
+        this.fileSystem = fileSystem;
+        this.applicationDirectory = applicationDirectory.toAbsolutePath();
+    }
+
+    /** Returns the partitions that have a manifest, in ascending order. */
+    public List<Integer> listPartitions() {
+        return TaskDirectory.listPartitions(fileSystem, applicationDirectory);
+    }
+
+    /** Checks the manifest and the length and footer of each file, and accepts any cluster ID and topic ID. */
+    public TaskReport inspectTask(int partition) {
+        return checkTask(
+                partition, actual -> new TaskIdentity(actual.clusterId(), actual.changelogTopicId(), partition), false);
+    }
+
+    /** Returns the evidence that a worker would find for {@code identity}. */
+    public TaskReport verifyTask(TaskIdentity identity) {
+        return checkTask(identity.partition(), actual -> identity, false);
+    }
+
+    /** Like {@link #verifyTask}, but also reads every block and, if the state is complete, recomputes the digests. */
+    public TaskReport verifyTaskContent(TaskIdentity identity) {
+        return checkTask(identity.partition(), actual -> identity, true);
+    }
+
+    private TaskReport checkTask(int partition, Function<TaskIdentity, TaskIdentity> expectedIdentity, boolean isDeep) {
+        TaskDirectory directory = new TaskDirectory(fileSystem, applicationDirectory, partition);
+        List<BlockFile> files = new ArrayList<>();
+        AtomicReference<TaskReport.@Nullable Content> content = new AtomicReference<>();
+        try (TaskState state = new TaskState(new TableFactories(
+                fileSystem,
+                StoreOptions.forMemoryBudget(MEMORY_BUDGET_BYTES),
+                SharedMemory.divideBudget(MEMORY_BUDGET_BYTES),
+                0))) {
+            Evidence evidence = EvidenceCheck.checkDirectory(directory, expectedIdentity, manifest -> {
+                state.loadManifest(manifest, reference -> {
+                    BlockFile file = directory.openFile(reference);
+                    files.add(file);
+                    return file;
+                });
+                if (isDeep) {
+                    files.forEach(
+                            file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
+                    if (manifest.isComplete()) {
+                        state.getStores().forEach(store -> store.table().verifyContent());
+                    }
+                }
+                content.set(new TaskReport.Content(
+                        manifest.identity(),
+                        manifest.commit(),
+                        manifest.isComplete(),
+                        state.getStores().stream()
+                                .map(TaskInspector::describeStore)
+                                .toList()));
+            });
+            return new TaskReport(partition, evidence, content.get());
+        } finally {
+            files.forEach(BlockFile::close);
+        }
+    }
+
+    private static TaskReport.StoreContent describeStore(TaskState.Store store) {
+        List<BlockFile> files = store.table().getFiles();
+        TableSummary summary = store.table().getSummary();
+        return new TaskReport.StoreContent(
+                store.definition(),
+                summary.entryCount(),
+                summary.digest(),
+                files.size(),
+                files.stream()
+                        .mapToLong(file -> file.getReference().getDiskBytes())
+                        .sum());
+    }
+}

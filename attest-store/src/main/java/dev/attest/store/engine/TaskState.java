@@ -1,0 +1,154 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.KeyValueReader;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.WindowedSetReader;
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.TableSection;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.FileReference;
+import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.table.Table;
+import dev.attest.store.table.TableCommit;
+import dev.attest.store.table.WindowedSetTable;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one task, at the last applied commit. */
+final class TaskState implements StateReader, AutoCloseable {
+    /** A table and the definition in its last commit. */
+    record Store(StoreDefinition definition, Table table) {}
+
+    private static final KeyValueReader EMPTY_KEY_VALUE_STORE = new KeyValueReader() {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return null;
+        }
+
+        @Override
+        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
+            return List.of();
+        }
+    };
+
+    private final TableFactories factories;
+    private final Map<String, Store> stores = new LinkedHashMap<>();
+    private @Nullable CommitPoint lastCommit;
+    private long baseSequence;
+
+    TaskState(TableFactories factories) {
+        this.factories = factories;
+    }
+
+    /** Opens the tables of {@code manifest}. The caller closes what {@code fileOpener} returned. */
+    void loadManifest(Manifest manifest, Function<FileReference, BlockFile> fileOpener) {
+        for (Manifest.TableEntry entry : manifest.tables()) {
+            Table table = factories.openTable(
+                    entry, entry.files().stream().map(fileOpener).toList());
+            stores.put(entry.definition().name(), new Store(entry.definition(), table));
+        }
+        lastCommit = manifest.commit();
+        baseSequence = manifest.baseSequence();
+    }
+
+    @Nullable
+    CommitPoint getLastCommit() {
+        return lastCommit;
+    }
+
+    long getBaseSequence() {
+        return baseSequence;
+    }
+
+    boolean isComplete() {
+        return lastCommit == null
+                || baseSequence <= lastCommit.header().rebuildStart().sequence();
+    }
+
+    Collection<Store> getStores() {
+        return stores.values();
+    }
+
+    /** Returns the committed table of {@code definition}, or a new one that is not yet part of the state. */
+    Table getOrCreateTable(StoreDefinition definition) {
+        Store store = stores.get(definition.name());
+        if (store != null && store.definition().kind() != definition.kind()) {
+            throw new UnsupportedFormatException("store '" + definition.name() + "' is a "
+                    + store.definition().kind() + " in the state, but is now defined as a " + definition.kind());
+        }
+        return store != null ? store.table() : factories.createTable(definition);
+    }
+
+    void requireChild(CommitHeader header) {
+        if (lastCommit != null
+                && (header.sequence() != lastCommit.header().sequence() + 1
+                        || !header.parentHash().equals(lastCommit.header().hash()))) {
+            throw new IllegalArgumentException("commit " + header.sequence() + " with parent " + header.parentHash()
+                    + " is not the child of commit " + lastCommit.header().sequence() + " with hash "
+                    + lastCommit.header().hash());
+        }
+    }
+
+    /** {@code sealer} is the buffer whose sealed layer {@code record} is, if any. */
+    void apply(EncodedCommitRecord record, long offset, @Nullable TaskWriteBuffer sealer) {
+        CommitHeader header = record.getHeader();
+        TableCommit commit =
+                new TableCommit(header.sequence(), offset, header.progress().streamTimeMs());
+        for (TableSection section : record.getSections()) {
+            StoreDefinition definition = section.definition();
+            Table table = sealer != null ? sealer.getTable(definition.name()) : getOrCreateTable(definition);
+            stores.put(definition.name(), new Store(definition, table));
+            table.apply(commit, definition, section.openReader(), sealer != null);
+        }
+        if (lastCommit == null) {
+            baseSequence = header.sequence();
+        }
+        lastCommit = new CommitPoint(header, offset);
+    }
+
+    long getMemtableBytes() {
+        long byteCount = 0;
+        for (Store store : stores.values()) {
+            byteCount += store.table().getMemtableBytes();
+        }
+        return byteCount;
+    }
+
+    void trimCaches() {
+        for (Store store : stores.values()) {
+            if (store.table() instanceof KeyValueTable table) {
+                table.trimCache();
+            }
+        }
+    }
+
+    @Override
+    public KeyValueReader getKeyValueStore(String name) {
+        Store store = stores.get(name);
+        return store != null && store.table() instanceof KeyValueTable table
+                ? table.getCommittedReader()
+                : EMPTY_KEY_VALUE_STORE;
+    }
+
+    @Override
+    public WindowedSetReader getWindowedSet(String name) {
+        Store store = stores.get(name);
+        return store != null && store.table() instanceof WindowedSetTable table
+                ? table.getCommittedReader()
+                : (key, member, streamTimeSeconds) -> false;
+    }
+
+    @Override
+    public void close() {
+        stores.clear();
+        factories.close();
+    }
+}

@@ -1,0 +1,150 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.CommitHash;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.InputProgress;
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.RebuildStart;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.WindowedSetBuffer;
+import dev.attest.store.WriteBuffer;
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.TableSection;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.table.Table;
+import dev.attest.store.table.TableCommit;
+import dev.attest.store.table.WindowedSetTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The uncommitted layers of all tables of one task, and the commit record that seals them. */
+final class TaskWriteBuffer implements WriteBuffer {
+    private final TaskState state;
+    private final Map<String, TaskState.Store> stores = new LinkedHashMap<>();
+    private @Nullable CommitHash sealedHash;
+    private long previousNewBytes;
+    private boolean isDropped;
+
+    TaskWriteBuffer(TaskState state, List<StoreDefinition> definitions) {
+        this.state = state;
+        // Windowed sets are sealed first, because their rebuild start paces the sweeps.
+        for (StoreDefinition definition : definitions.stream()
+                .sorted(Comparator.comparing(StoreDefinition::kind).reversed())
+                .toList()) {
+            if (stores.put(definition.name(), new TaskState.Store(definition, state.getOrCreateTable(definition)))
+                    != null) {
+                throw new IllegalArgumentException("store '" + definition.name() + "' is defined twice");
+            }
+        }
+        for (TaskState.Store store : state.getStores()) {
+            if (!stores.containsKey(store.definition().name())) {
+                throw new UnsupportedFormatException("the state has the store '"
+                        + store.definition().name() + "', which the application no longer defines");
+            }
+        }
+        stores.values().forEach(store -> store.table().openBuffer(store.definition()));
+    }
+
+    Table getTable(String name) {
+        TaskState.Store store = stores.get(name);
+        if (store == null) {
+            throw new IllegalArgumentException("store '" + name + "' is not defined");
+        }
+        return store.table();
+    }
+
+    /** Returns whether {@code header} is that of the sealed layer, which then counts as applied. */
+    boolean consumeSealedLayer(CommitHeader header) {
+        boolean isSealedLayer = header.hash().equals(sealedHash);
+        sealedHash = null;
+        return isSealedLayer;
+    }
+
+    void drop() {
+        stores.values().forEach(store -> store.table().dropBuffer());
+        stores.clear();
+        isDropped = true;
+    }
+
+    @Override
+    public KeyValueBuffer getKeyValueStore(String name) {
+        return ((KeyValueTable) getTable(name)).getBuffer();
+    }
+
+    @Override
+    public WindowedSetBuffer getWindowedSet(String name) {
+        return ((WindowedSetTable) getTable(name)).getBuffer();
+    }
+
+    @Override
+    public long getOpenBytes() {
+        long byteCount = 0;
+        for (TaskState.Store store : stores.values()) {
+            byteCount += store.table().getOpenBytes();
+        }
+        return byteCount;
+    }
+
+    @Override
+    public void discardOpenLayer() {
+        stores.values().forEach(store -> store.table().discardOpenLayer());
+    }
+
+    @Override
+    public CommitRecord seal(UUID sessionId, long claimOffset, InputProgress progress) {
+        if (isDropped || sealedHash != null) {
+            throw new IllegalStateException(
+                    isDropped ? "the write buffer was dropped" : "the previous sealed record was not applied");
+        }
+        CommitPoint parent = state.getLastCommit();
+        TableCommit commit = parent == null
+                ? new TableCommit(1, 0, progress.streamTimeMs())
+                : new TableCommit(parent.header().sequence() + 1, parent.offset() + 1, progress.streamTimeMs());
+        RebuildStart rebuildStart = commit.asRebuildStart();
+        long windowStartSequence = commit.sequence();
+        long sweptBytes = 0;
+        List<TableSection> sections = new ArrayList<>(stores.size());
+        for (TaskState.Store store : stores.values()) {
+            ByteWriter section = new ByteWriter(256);
+            RebuildStart start;
+            if (store.table() instanceof KeyValueTable table) {
+                table.planSweep(previousNewBytes, windowStartSequence);
+                start = table.seal(commit, section);
+                sweptBytes += table.getSweptBytes();
+            } else {
+                start = store.table().seal(commit, section);
+                windowStartSequence = Math.min(windowStartSequence, start.sequence());
+            }
+            if (start.sequence() < rebuildStart.sequence()) {
+                rebuildStart = start;
+            }
+            sections.add(new TableSection(store.definition(), section.getArray(), 0, section.getLength()));
+        }
+        if (parent != null) {
+            RebuildStart previous = parent.header().rebuildStart();
+            rebuildStart = rebuildStart.sequence() <= previous.sequence()
+                    ? previous
+                    : new RebuildStart(rebuildStart.sequence(), Math.max(rebuildStart.offset(), previous.offset()));
+        }
+        EncodedCommitRecord record = EncodedCommitRecord.encode(
+                parent == null ? null : parent.header(),
+                sessionId,
+                claimOffset,
+                progress,
+                rebuildStart,
+                false,
+                sections);
+        previousNewBytes = record.getByteCount() - sweptBytes;
+        sealedHash = record.getHeader().hash();
+        return record;
+    }
+}

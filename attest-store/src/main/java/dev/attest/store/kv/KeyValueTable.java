@@ -1,0 +1,269 @@
+package dev.attest.store.kv;
+
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.KeyValueReader;
+import dev.attest.store.RebuildStart;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
+import dev.attest.store.table.JobContext;
+import dev.attest.store.table.Table;
+import dev.attest.store.table.TableCommit;
+import dev.attest.store.table.TableContext;
+import dev.attest.store.table.TableJob;
+import dev.attest.store.table.TableSummary;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table of kind {@link StoreDefinition.Kind#KEY_VALUE}. Its commit section is the {@link SweepState}, the length and
+ * entries of the delta, and then the swept entries.
+ */
+public final class KeyValueTable implements Table {
+    private final TableContext context;
+    private final CommittedEntries committed;
+    private SweepState state = new SweepState(new ContentSummary(), new RebuildStart(0, 0));
+    private SweepState flushedState = state;
+
+    /** The first applied commit, or 0 before it. */
+    private long baseSequence;
+
+    /** Whether the entries were written here, or were compared with the digest after a rebuild. */
+    private boolean isVerified = true;
+
+    private @Nullable UncommittedLayers layers;
+    private long otherBytes;
+    private long windowStartSequence;
+    private int sweptBytes;
+
+    private KeyValueTable(TableContext context, long seed) {
+        this.context = context;
+        committed = new CommittedEntries(context, seed);
+    }
+
+    /** Returns a factory whose hash tables depend on {@code seed}, so that no fixed set of keys collides. */
+    public static Factory createFactory(long seed) {
+        return new Factory() {
+            @Override
+            public Table createTable(TableContext context) {
+                return new KeyValueTable(context, seed);
+            }
+
+            @Override
+            public Table openTable(TableContext context, ByteReader section, List<BlockFile> files) {
+                KeyValueTable table = new KeyValueTable(context, seed);
+                table.readManifest(section, files);
+                return table;
+            }
+        };
+    }
+
+    public KeyValueBuffer getBuffer() {
+        return getLayers();
+    }
+
+    public KeyValueReader getCommittedReader() {
+        return committed;
+    }
+
+    /** Evicts cached entries if other tasks need the memory. */
+    public void trimCache() {
+        committed.trimCache();
+    }
+
+    /**
+     * Gives the next {@link #seal} what paces its sweep.
+     *
+     * @param newOtherBytes the size of the rest of the commit record, without swept entries
+     * @param newWindowStartSequence the oldest commit that the task's windowed sets need
+     */
+    public void planSweep(long newOtherBytes, long newWindowStartSequence) {
+        otherBytes = newOtherBytes;
+        windowStartSequence = newWindowStartSequence;
+    }
+
+    /** Returns the size of the swept entries in the last sealed section. */
+    public int getSweptBytes() {
+        return sweptBytes;
+    }
+
+    @Override
+    public void apply(TableCommit commit, StoreDefinition definition, ByteReader section, boolean isSealedLayer) {
+        boolean wasComplete =
+                baseSequence != 0 && baseSequence <= state.getRebuildStart().sequence();
+        if (baseSequence == 0) {
+            baseSequence = commit.sequence();
+            isVerified = isSealedLayer;
+        }
+        state = SweepState.readFrom(section, commit.sequence());
+        if (isSealedLayer) {
+            getLayers().commitSealedLayer();
+        } else {
+            committed.applyEntries(section.readSizedSlice());
+            if (!wasComplete) {
+                committed.applyEntries(section);
+            }
+        }
+    }
+
+    @Override
+    public TableSummary getSummary() {
+        return new TableSummary(state.content.entryCount, state.content.digest);
+    }
+
+    @Override
+    public void openBuffer(StoreDefinition definition) {
+        if (!isVerified) {
+            verifyEntries(committed.openCursor(Bytes.EMPTY, cell -> cell.committed), state);
+            isVerified = true;
+        }
+        layers = new UncommittedLayers(committed);
+    }
+
+    @Override
+    public void dropBuffer() {
+        if (layers != null) {
+            layers.drop();
+            layers = null;
+        }
+    }
+
+    @Override
+    public long getOpenBytes() {
+        return getLayers().getOpenBytes();
+    }
+
+    @Override
+    public void discardOpenLayer() {
+        getLayers().discardOpenLayer();
+    }
+
+    @Override
+    public RebuildStart seal(TableCommit commit, ByteWriter section) {
+        SweepState next =
+                baseSequence == 0 ? new SweepState(new ContentSummary(), commit.asRebuildStart()) : state.copy();
+        ByteWriter entries = new ByteWriter((int) Math.min(1 << 20, getOpenBytes() / 3));
+        getLayers().seal(entries, next);
+        int deltaBytes = entries.getLength();
+        next.advanceSweep(context, commit, getLayers(), otherBytes + deltaBytes, windowStartSequence, entries);
+        sweptBytes = entries.getLength() - deltaBytes;
+        next.writeTo(section, commit.sequence());
+        section.writeVarLong(deltaBytes);
+        section.writeBytes(entries.getArray(), 0, entries.getLength());
+        return next.getRebuildStart();
+    }
+
+    @Override
+    public long getMemtableBytes() {
+        return committed.getMemtableBytes();
+    }
+
+    @Override
+    public TableJob prepareFlush() {
+        SweepState frozenState = state;
+        return committed.prepareFlush(() -> flushedState = frozenState);
+    }
+
+    @Override
+    public @Nullable TableJob prepareMerge(boolean isComplete) {
+        return isComplete && !isVerified
+                ? new VerificationJob()
+                : committed.runs.prepareMerge(flushedState.content.byteCount);
+    }
+
+    @Override
+    public List<BlockFile> getFiles() {
+        return committed.runs.copyRuns().stream().map(Run::getFile).toList();
+    }
+
+    @Override
+    public void writeManifest(ByteWriter section) {
+        section.writeVarLong(baseSequence);
+        section.writeByte(isVerified ? 1 : 0);
+        flushedState.writeTo(section, 0);
+        committed.runs.copyRuns().forEach(run -> section.writeVarLong(run.getTopIndexBytes()));
+    }
+
+    @Override
+    public void verifyContent() {
+        verifyEntries(RunList.mergeRuns(committed.runs.copyRuns()), flushedState);
+    }
+
+    @Override
+    public void exportSections(int targetBytes, Consumer<byte[]> sections) {
+        EntryCursor cursor = committed.openCursor(Bytes.EMPTY, cell -> cell.committed);
+        SweepState exported = new SweepState(new ContentSummary(), new RebuildStart(0, 0));
+        boolean hasEntry = cursor.advance();
+        long sectionIndex = 0;
+        do {
+            ByteWriter entries = new ByteWriter(256);
+            for (; hasEntry && entries.getLength() < targetBytes; hasEntry = cursor.advance()) {
+                if (cursor.getValue() != null) {
+                    Entries.writeEntry(entries, cursor.getKey(), cursor.getValue());
+                    exported.recordChange(cursor.getKey(), Entries.hashKey(cursor.getKey()), null, cursor.getValue());
+                }
+            }
+            ByteWriter section = new ByteWriter(entries.getLength() + 64);
+            exported.writeTo(section, sectionIndex++);
+            section.writeSizedBytes(entries.toByteArray());
+            sections.accept(section.toByteArray());
+        } while (hasEntry);
+        exported.content.requireEqual(state.content, "the export of store '" + context.name() + "'");
+    }
+
+    private void readManifest(ByteReader section, List<BlockFile> files) {
+        baseSequence = section.readVarLong();
+        isVerified = section.readVarIntAtMost(1) == 1;
+        state = SweepState.readFrom(section, 0);
+        flushedState = state;
+        List<Run> runs = new ArrayList<>();
+        files.forEach(file -> runs.add(new Run(file, section.readVarInt())));
+        Collections.reverse(runs);
+        runs.forEach(committed.runs::addNewest);
+        section.requireEnd();
+    }
+
+    private void verifyEntries(EntryCursor entries, SweepState expected) {
+        ContentSummary.summarize(entries).requireEqual(expected.content, "store '" + context.name() + "'");
+    }
+
+    private UncommittedLayers getLayers() {
+        return Objects.requireNonNull(layers, "no write buffer is open");
+    }
+
+    /** Verifies a rebuild in the background, so that a standby does not have to when it is promoted. */
+    private final class VerificationJob implements TableJob {
+        private final List<Run> runs = committed.runs.copyRuns();
+        private final SweepState expected = flushedState;
+
+        @Override
+        public long getCostBytes() {
+            return RunList.sumBytes(runs);
+        }
+
+        @Override
+        public void run(JobContext jobContext) {
+            EntryCursor entries = RunList.mergeRuns(runs);
+            verifyEntries(
+                    new EntryCursor() {
+                        @Override
+                        boolean advance() {
+                            jobContext.checkCancelled();
+                            return entries.advance() && setEntry(entries.getKey(), entries.getValue());
+                        }
+                    },
+                    expected);
+        }
+
+        @Override
+        public void install() {
+            isVerified = true;
+        }
+    }
+}

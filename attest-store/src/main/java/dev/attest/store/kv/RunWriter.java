@@ -1,0 +1,95 @@
+package dev.attest.store.kv;
+
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.BlockFileWriter;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
+import dev.attest.store.table.JobContext;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a {@link Run} from entries in ascending key order, in constant memory but for the top index. */
+final class RunWriter {
+    private static final int CHUNKS_PER_PAGE = 32;
+    private static final int MAX_PADDING_BYTES = 512;
+
+    private final BlockFileWriter file;
+    private final ByteWriter buffer = new ByteWriter(256);
+    private final RangeIndex.Builder chunkIndex = new RangeIndex.Builder();
+    private final RangeIndex.Builder pageIndex = new RangeIndex.Builder();
+    private long[] keyHashes = new long[64];
+    private int pageKeyCount;
+    private byte[] pageKey = Bytes.EMPTY;
+    private byte[] chunkKey = Bytes.EMPTY;
+    private long chunkStart = -1;
+
+    private RunWriter(BlockFileWriter file) {
+        this.file = file;
+    }
+
+    /** Returns null if no entry remains. Tombstones are needed only if older runs exist. */
+    static @Nullable Run writeRun(JobContext context, EntryCursor entries, boolean hasOlderRuns) {
+        RunWriter writer = null;
+        while (entries.advance()) {
+            if (hasOlderRuns || entries.getValue() != null) {
+                if (writer == null) {
+                    writer = new RunWriter(context.createFile());
+                }
+                writer.addEntry(entries.getKey(), entries.getValue());
+            } else {
+                context.checkCancelled();
+            }
+        }
+        return writer == null ? null : writer.finish();
+    }
+
+    private void addEntry(byte[] key, byte @Nullable [] value) {
+        buffer.truncate(0);
+        Entries.writeEntry(buffer, key, value);
+        if (chunkStart >= 0
+                && (buffer.getLength() > file.getBlockRemaining()
+                        || file.getBlockRemaining() == BlockFile.PAYLOAD_BYTES)) {
+            endChunk();
+            if (chunkIndex.getCount() == CHUNKS_PER_PAGE) {
+                endPage();
+            }
+            if (file.getBlockRemaining() < MAX_PADDING_BYTES) {
+                file.padToBlock();
+            }
+        }
+        if (chunkStart < 0) {
+            chunkStart = file.getPosition();
+            chunkKey = key;
+        }
+        if (pageKeyCount == 0) {
+            pageKey = key;
+        } else if (pageKeyCount == keyHashes.length) {
+            keyHashes = Arrays.copyOf(keyHashes, 2 * pageKeyCount);
+        }
+        keyHashes[pageKeyCount++] = Entries.hashKey(key);
+        file.write(buffer);
+    }
+
+    private void endChunk() {
+        chunkIndex.addPart(chunkKey, chunkStart, file.getPosition() - chunkStart);
+        chunkStart = -1;
+    }
+
+    private void endPage() {
+        ByteWriter page = new ByteWriter(2 * pageKeyCount + 1024);
+        WordFilter.writeFilter(page, keyHashes, pageKeyCount);
+        chunkIndex.drainTo(page);
+        pageIndex.addPart(pageKey, file.getPosition(), page.getLength());
+        file.write(page);
+        pageKeyCount = 0;
+    }
+
+    private Run finish() {
+        endChunk();
+        endPage();
+        buffer.truncate(0);
+        pageIndex.drainTo(buffer);
+        file.write(buffer);
+        return new Run(file.finish(), buffer.getLength());
+    }
+}

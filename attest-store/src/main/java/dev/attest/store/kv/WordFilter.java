@@ -1,0 +1,53 @@
+package dev.attest.store.kv;
+
+import dev.attest.store.CorruptionException;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+
+/** A Bloom filter that sets 5 bits of one 64-bit word per key: about 0.5% false positives at 16 bits per key. */
+final class WordFilter {
+    private final long[] words;
+
+    WordFilter(ByteReader input) {
+        words = new long[input.readVarIntAtMost(input.getRemaining() / 8)];
+        if (words.length == 0) {
+            throw new CorruptionException("a run filter is empty");
+        }
+        for (int index = 0; index < words.length; index++) {
+            words[index] = input.readLong();
+        }
+    }
+
+    static void writeFilter(ByteWriter output, long[] keyHashes, int keyCount) {
+        long[] words = new long[keyCount / 4 + 1];
+        for (int index = 0; index < keyCount; index++) {
+            words[computeWordIndex(keyHashes[index], words.length)] |= computeMask(keyHashes[index]);
+        }
+        output.writeVarLong(words.length);
+        for (long word : words) {
+            output.writeLong(word);
+        }
+    }
+
+    boolean mayContain(long keyHash) {
+        long mask = computeMask(keyHash);
+        return (words[computeWordIndex(keyHash, words.length)] & mask) == mask;
+    }
+
+    long getMemoryBytes() {
+        return 32 + 8L * words.length;
+    }
+
+    private static int computeWordIndex(long keyHash, int wordCount) {
+        return (int) (((keyHash >>> 32) * wordCount) >>> 32);
+    }
+
+    private static long computeMask(long keyHash) {
+        int bits = (int) keyHash;
+        return (1L << bits)
+                | (1L << (bits >>> 6))
+                | (1L << (bits >>> 12))
+                | (1L << (bits >>> 18))
+                | (1L << (bits >>> 24));
+    }
+}
