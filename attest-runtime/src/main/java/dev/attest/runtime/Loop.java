@@ -9,7 +9,7 @@ public abstract class Loop implements Actor, Scheduling {
     private final Clock clock;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private volatile Runnable wakeup = () -> {};
-    private long nowMs;
+    private volatile long nowMs;
     private long nextStepMs;
 
     protected Loop(Clock clock) {
@@ -43,7 +43,7 @@ public abstract class Loop implements Actor, Scheduling {
 
     protected abstract void runStep();
 
-    /** Reads the clock. {@link #getNowMs} returns this value until the next call. */
+    /** Reads the clock. {@link #getNowMs} returns this value until the next call, on any thread. */
     protected final long updateTime() {
         nowMs = clock.getMonotonicMs();
         return nowMs;

@@ -42,7 +42,6 @@ final class ControlLoop extends Loop {
     private volatile boolean isLeaving;
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
-    private volatile long lastStepMs;
     private @Nullable PlacementActor placement;
     private @Nullable CompletableFuture<?> exitAnnouncement;
     private long deadlineMs = Long.MAX_VALUE;
@@ -72,7 +71,6 @@ final class ControlLoop extends Loop {
                 .limit(settings.threadCount())
                 .toList();
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
-        lastStepMs = getNowMs();
     }
 
     List<TaskLoop> getTaskLoops() {
@@ -97,7 +95,8 @@ final class ControlLoop extends Loop {
                 getWorkerId(),
                 hasJoined,
                 context.monitor().getFault(),
-                context.clock().getMonotonicMs() - lastStepMs,
+                context.clock().getMonotonicMs()
+                        - taskLoops.stream().mapToLong(Loop::getNowMs).reduce(getNowMs(), Math::min),
                 createReport());
     }
 
@@ -120,7 +119,6 @@ final class ControlLoop extends Loop {
 
     @Override
     protected void runStep() {
-        lastStepMs = getNowMs();
         control.poll(partition -> {
             if (hasJoined
                     && !isClosing

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasJoined whether it has passed its start-up checks and sends heartbeats
  * @param fault the failed check on Kafka that stops all its tasks, or null
- * @param controlIdleMs the time since its control thread last began a step
+ * @param unresponsiveMs the longest time since one of its threads began or ended a step
  */
 public record WorkerStatus(
-        WorkerId id, boolean hasJoined, @Nullable String fault, long controlIdleMs, WorkerReport report) {}
+        WorkerId id, boolean hasJoined, @Nullable String fault, long unresponsiveMs, WorkerReport report) {}

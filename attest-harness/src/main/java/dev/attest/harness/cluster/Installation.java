@@ -14,12 +14,9 @@ public final class Installation {
         return findInAncestors("attest-broker/target/lib", "lib/broker");
     }
 
-    /** Returns the {@code attest} script. */
+    /** Returns the {@code attest} script of the last build, which never starts a build itself. */
     public static Path getLauncher() {
-        Path libraries = getBrokerLibraryDirectory();
-        return libraries.endsWith("broker")
-                ? libraries.resolve("../../bin/attest").normalize()
-                : libraries.resolve("../../../attest").normalize();
+        return findInAncestors("attest-cli/target/bin", "bin").resolve("attest");
     }
 
     private static Path findInAncestors(String checkoutPath, String distributionPath) {
@@ -30,7 +27,7 @@ public final class Installation {
                 }
             }
         }
-        throw new IllegalStateException(checkoutPath + " is missing: build the module attest-broker");
+        throw new IllegalStateException(checkoutPath + " is missing: run mvn package");
     }
 
     private static Path getCodeLocation() {

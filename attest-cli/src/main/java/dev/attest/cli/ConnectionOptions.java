@@ -1,0 +1,66 @@
+package dev.attest.cli;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.config.ConfigurationException;
+import dev.attest.config.KafkaScope;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name a Kafka cluster and an application. They override the properties file. */
+public final class ConnectionOptions {
+    @Option(
+            names = "--bootstrap-server",
+            paramLabel = "HOST:PORT",
+            description = "Brokers, separated by commas. Required unless --config sets bootstrap.servers.")
+    @Nullable
+    String bootstrapServers;
+
+    @Option(names = "--application-id", paramLabel = "ID", description = "Default: payments.")
+    @Nullable
+    String applicationId;
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "A properties file, for example with TLS and SASL settings.")
+    @Nullable
+    Path configFile;
+
+    /** Returns the settings of the file and the options, unvalidated and mutable. */
+    public Map<String, Object> readSettings() {
+        Map<String, Object> settings = configFile == null ? new TreeMap<>() : AttestConfig.readProperties(configFile);
+        settings.putIfAbsent(AttestConfig.APPLICATION_ID, "payments");
+        overrideSetting(settings, AttestConfig.APPLICATION_ID, applicationId);
+        overrideSetting(settings, AttestConfig.BOOTSTRAP_SERVERS, bootstrapServers);
+        if (!settings.containsKey(AttestConfig.BOOTSTRAP_SERVERS)) {
+            throw new ConfigurationException("--bootstrap-server is required");
+        }
+        return settings;
+    }
+
+    public AttestConfig createConfig() {
+        return AttestConfig.of(readSettings());
+    }
+
+    public String getBootstrapServers() {
+        return String.valueOf(readSettings().get(AttestConfig.BOOTSTRAP_SERVERS));
+    }
+
+    /** Returns the properties of a plain Kafka client. */
+    public Map<String, Object> getClientProperties(KafkaScope scope) {
+        Map<String, Object> properties = new HashMap<>(createConfig().getOverrides(scope));
+        properties.put(AttestConfig.BOOTSTRAP_SERVERS, getBootstrapServers());
+        return properties;
+    }
+
+    /** Sets {@code key} if its option was given. */
+    public static void overrideSetting(Map<String, Object> settings, String key, @Nullable Object optionValue) {
+        if (optionValue != null) {
+            settings.put(key, optionValue);
+        }
+    }
+}

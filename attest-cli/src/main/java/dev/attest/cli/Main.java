@@ -1,0 +1,100 @@
+package dev.attest.cli;
+
+import dev.attest.cli.cluster.ClusterCommand;
+import dev.attest.cli.cluster.DemoCommand;
+import dev.attest.cli.state.ResetCommand;
+import dev.attest.cli.status.StatusCommand;
+import dev.attest.cli.traffic.CheckCommand;
+import dev.attest.cli.traffic.LoadCommand;
+import dev.attest.cli.worker.PaymentsCommand;
+import dev.attest.config.ConfigurationException;
+import dev.attest.log.LogException;
+import dev.attest.store.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** Parses the command line and maps errors to exit codes. */
+@Command(
+        name = "attest",
+        description = "An exactly-once stream processor on Apache Kafka with crash-verified local state.",
+        footer = "%nExit codes: 0 success, 1 a failed check, 2 a usage or configuration error.")
+public final class Main {
+    public static final int SUCCESS = 0;
+    public static final int FAILURE = 1;
+    public static final int USAGE_ERROR = 2;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean isHelpRequested;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(execute(arguments));
+    }
+
+    static int execute(String... arguments) {
+        CommandLine commandLine = new CommandLine(new Main());
+        // A restarting worker does not pay for reflection on the other commands.
+        boolean isWorker = arguments.length > 0 && arguments[0].equals("payments");
+        (isWorker ? List.of(PaymentsCommand.class) : listCommands()).forEach(commandLine::addSubcommand);
+        return commandLine
+                .registerConverter(Duration.class, Durations::parseDuration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler((error, command, parseResult) -> reportError(error))
+                .execute(arguments);
+    }
+
+    /** Prints {@code error} and returns its exit code. Only an unexpected error gets a stack trace. */
+    public static int reportError(Throwable error) {
+        if (error instanceof CompletionException && error.getCause() != null) {
+            return reportError(error.getCause());
+        }
+        boolean isUsageError = error instanceof ConfigurationException || error instanceof IllegalArgumentException;
+        boolean isOperational = error instanceof LogException
+                || error instanceof StoreException
+                || error instanceof org.apache.kafka.common.KafkaException
+                || error instanceof IllegalStateException;
+        if (isUsageError || isOperational) {
+            System.err.println("attest: " + error.getMessage());
+        } else if (error instanceof IOException || error instanceof UncheckedIOException) {
+            System.err.println("attest: " + error);
+        } else {
+            error.printStackTrace(System.err);
+        }
+        return isUsageError ? USAGE_ERROR : FAILURE;
+    }
+
+    private static List<Class<?>> listCommands() {
+        return List.of(
+                DemoCommand.class,
+                ClusterCommand.class,
+                PaymentsCommand.class,
+                StatusCommand.class,
+                ResetCommand.class,
+                LoadCommand.class,
+                CheckCommand.class,
+                BenchCommand.class);
+    }
+
+    /** The checkout's script runs the benchmarks itself, so only a distribution reaches this command. */
+    @Command(name = "bench", description = "Runs the benchmarks. Needs a checkout of the source.")
+    static final class BenchCommand implements Runnable {
+        @Override
+        public void run() {
+            throw new IllegalArgumentException(
+                    "the benchmarks are not in the distribution: run ./attest bench in a checkout");
+        }
+    }
+}

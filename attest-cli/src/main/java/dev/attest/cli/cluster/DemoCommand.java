@@ -1,0 +1,126 @@
+package dev.attest.cli.cluster;
+
+import dev.attest.cli.JobOptions;
+import dev.attest.cli.Main;
+import dev.attest.cli.status.StatusSource;
+import dev.attest.cli.status.StatusTable;
+import dev.attest.cli.status.StatusView;
+import dev.attest.cli.status.TaskRow;
+import dev.attest.harness.check.CheckReport;
+import dev.attest.harness.check.CheckSettings;
+import dev.attest.harness.check.Checker;
+import dev.attest.harness.check.WaitRecorder;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.Directories;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.LoadGenerator;
+import dev.attest.harness.load.LoadSettings;
+import dev.attest.harness.load.Workload;
+import dev.attest.task.PhaseName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "demo",
+        description =
+                "Starts a cluster, kills a worker under load, shows the verdicts and the stall, checks every result and cleans up.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final int BROKER_COUNT = 3;
+    private static final int WORKER_COUNT = 3;
+    private static final int PARTITION_COUNT = 12;
+    private static final long PHASE_MS = 4000;
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+    private static final String KILLED_WORKER = "worker-1";
+
+    @Option(names = "--rate", paramLabel = "N", description = "Payments per second. Default: ${DEFAULT-VALUE}.")
+    int eventsPerSecond = 2500;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Path directory = Files.createTempDirectory("attest-demo-");
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(directory)));
+        System.out.println(
+                "Starting " + BROKER_COUNT + " Kafka brokers (no fsync: their data is temporary) in " + directory);
+        try (LocalCluster cluster = LocalCluster.start(directory, BROKER_COUNT, BrokerOptions.createForTests())) {
+            System.out.println("Starting " + WORKER_COUNT + " workers on " + PARTITION_COUNT + " partitions");
+            Map<String, ChildProcess> workers =
+                    PaymentsCluster.startJob(cluster, directory, PARTITION_COUNT, WORKER_COUNT);
+            CheckReport report =
+                    runScenario(cluster.getBootstrapServers(), Objects.requireNonNull(workers.get(KILLED_WORKER)));
+            System.out.println("\nChecked every result against an independent model\n" + report);
+            return report.isValid() ? Main.SUCCESS : Main.FAILURE;
+        }
+    }
+
+    private CheckReport runScenario(String servers, ChildProcess worker) throws InterruptedException {
+        JobOptions job = new JobOptions();
+        Workload workload = Workload.DEFAULT.withSeed(System.nanoTime()).withMalformedShare(0.001);
+        System.out.println(
+                "Sending " + eventsPerSecond + " payments per second, with duplicates and malformed records");
+        try (StatusSource source = new StatusSource(servers, PaymentsCluster.APPLICATION_ID);
+                Checker checker = Checker.start(new CheckSettings(servers, job.inputTopic, job.outputTopic));
+                LoadGenerator load = LoadGenerator.start(
+                        new LoadSettings(servers, job.inputTopic, workload).setRate(eventsPerSecond))) {
+            WaitRecorder waits = checker.startRecordingWaits(WaitRecorder.Origin.INPUT_VISIBLE);
+            Thread.sleep(PHASE_MS);
+            Set<Integer> lostTasks =
+                    findTasks(source.waitForStatus("standbys and balanced tasks", DemoCommand::isSettled));
+            long steadyStartMs = System.currentTimeMillis();
+            Thread.sleep(PHASE_MS);
+
+            System.out.println("\nSIGKILL to " + KILLED_WORKER + ", which runs tasks " + lostTasks);
+            long killMs = System.currentTimeMillis();
+            worker.kill();
+            StatusView recovered = source.waitForStatus(
+                    "the takeover",
+                    status -> status.isEveryTaskRunning() && findTasks(status).isEmpty());
+            System.out.print(StatusTable.formatTasks(recovered.tasks()));
+            Thread.sleep(PHASE_MS);
+
+            load.stop();
+            CheckReport report = checker.checkAllInputs(IDLE_TIMEOUT);
+            // A record that arrived shortly before the kill can wait for the takeover too.
+            long crashStartMs = killMs - 1000;
+            System.out.println("\nWait from a payment's commit to its visible result");
+            System.out.println("  before the kill: p99 "
+                    + waits.summarize(steadyStartMs, crashStartMs).p99Ms() + " ms");
+            System.out.println("  stall (the longest wait across the kill): "
+                    + waits.summarize(crashStartMs, Long.MAX_VALUE).maxMs() + " ms");
+            return report;
+        }
+    }
+
+    private static boolean isSettled(StatusView status) {
+        return status.isEveryTaskRunning()
+                && !findTasks(status).isEmpty()
+                && status.tasks().stream()
+                        .allMatch(task -> task.standbys().stream()
+                                .anyMatch(standby -> standby.phase().equals(PhaseName.STANDBY.name())));
+    }
+
+    private static Set<Integer> findTasks(StatusView status) {
+        return status.tasks().stream()
+                .filter(task -> KILLED_WORKER.equals(task.worker()))
+                .map(TaskRow::partition)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static void cleanUp(Path directory) {
+        List<ProcessHandle> children = ProcessHandle.current().children().toList();
+        children.forEach(ProcessHandle::destroyForcibly);
+        children.forEach(child -> child.onExit().join());
+        Directories.deleteRecursively(directory);
+    }
+}

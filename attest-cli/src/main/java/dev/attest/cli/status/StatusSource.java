@@ -1,0 +1,75 @@
+package dev.attest.cli.status;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.config.ConfigurationException;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.Log;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.placement.ClusterStatusReader;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+
+/** Reads an application's status from Kafka, and writes nothing. */
+public final class StatusSource implements AutoCloseable {
+    private final String applicationId;
+    private final Log log;
+
+    public StatusSource(AttestConfig config) {
+        applicationId = config.getApplicationId();
+        log = KafkaLog.connect(config, applicationId);
+    }
+
+    public StatusSource(String bootstrapServers, String applicationId) {
+        this(AttestConfig.of(
+                Map.of(AttestConfig.BOOTSTRAP_SERVERS, bootstrapServers, AttestConfig.APPLICATION_ID, applicationId)));
+    }
+
+    /** Returns empty if no worker has created the application's topics. */
+    public Optional<StatusView> findStatus() {
+        String changelog = new Topics(applicationId, List.of(), List.of(), List.of()).getChangelog();
+        try {
+            return ClusterStatusReader.readStatus(log, applicationId).map(status -> {
+                // All requests are sent before the first is awaited, so that they travel in one batch.
+                List<CompletableFuture<OffsetRange>> ranges = status.tasks().stream()
+                        .map(task -> log.getOffsets(new TopicPartition(changelog, task.partition())))
+                        .toList();
+                return StatusView.createView(
+                        applicationId,
+                        status,
+                        partition -> ranges.get(partition).join().start());
+            });
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while reading the status", e);
+        }
+    }
+
+    public StatusView readStatus() {
+        return findStatus()
+                .orElseThrow(() -> new ConfigurationException("application " + applicationId
+                        + " has no topics on this cluster: check --application-id, or start a worker"));
+    }
+
+    /** Polls until the application exists and its status satisfies {@code condition}. */
+    public StatusView waitForStatus(String description, Predicate<StatusView> condition) {
+        AtomicReference<StatusView> match = new AtomicReference<>();
+        ClusterAdmin.waitUntil(description, () -> {
+            findStatus().filter(condition).ifPresent(match::set);
+            return match.get() != null;
+        });
+        return Objects.requireNonNull(match.get());
+    }
+
+    @Override
+    public void close() {
+        log.close();
+    }
+}

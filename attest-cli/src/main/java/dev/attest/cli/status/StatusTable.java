@@ -1,0 +1,71 @@
+package dev.attest.cli.status;
+
+import dev.attest.cli.TextTable;
+import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Formats a status for a terminal. */
+public final class StatusTable {
+    private StatusTable() {}
+
+    static String formatStatus(StatusView status) {
+        TextTable workers = new TextTable("WORKER", "ZONE", "RUNNING", "STANDBY", "UPTIME", "ROLE");
+        for (StatusView.WorkerRow row : status.workers()) {
+            Duration uptime = Duration.ofMillis(row.worker().uptimeMs());
+            workers.addRow(
+                    row.worker().name(),
+                    row.worker().zone(),
+                    row.runningCount(),
+                    row.standbyCount(),
+                    String.format(
+                            Locale.ROOT,
+                            "%d:%02d:%02d",
+                            uptime.toHours(),
+                            uptime.toMinutesPart(),
+                            uptime.toSecondsPart()),
+                    (row.isCoordinator() ? "coordinator" : "member")
+                            + (row.worker().isLeaving() ? ", leaving" : ""));
+        }
+        long inputLag = status.tasks().stream()
+                .mapToLong(task -> Math.max(0, task.inputLag()))
+                .sum();
+        return String.format(
+                Locale.ROOT,
+                "%s: %d of %d tasks running on %d workers, input lag %,d%n%n%s%n%s",
+                status.applicationId(),
+                status.countRunningTasks(),
+                status.tasks().size(),
+                status.workers().size(),
+                inputLag,
+                workers,
+                formatTasks(status.tasks()));
+    }
+
+    public static String formatTasks(List<TaskRow> tasks) {
+        TextTable table = new TextTable("TASK", "PHASE", "WORKER", "LAG", "STANDBYS", "VERDICT", "REASON");
+        for (TaskRow task : tasks) {
+            Verdict verdict = task.verdict();
+            table.addRow(
+                    task.partition(),
+                    task.phase() + (task.restoredPercent() < 0 ? "" : " " + task.restoredPercent() + "%"),
+                    task.worker(),
+                    task.inputLag() < 0 ? null : task.inputLag(),
+                    task.standbys().stream().map(StatusTable::formatStandby).collect(Collectors.joining(", ")),
+                    verdict == null ? null : verdict.kind(),
+                    verdict == null ? null : verdict.reason());
+        }
+        return table.toString();
+    }
+
+    private static String formatStandby(TaskRow.Standby standby) {
+        if (standby.phase().equals(PhaseName.STANDBY.name())) {
+            return standby.worker();
+        }
+        return standby.worker() + " (" + standby.phase()
+                + (standby.changelogLag() > 0 ? ", lag " + standby.changelogLag() : "") + ")";
+    }
+}

@@ -1,0 +1,45 @@
+package dev.attest.cli.status;
+
+import dev.attest.control.WorkerId;
+import dev.attest.placement.ClusterStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/** The status of an application at one time. */
+public record StatusView(String applicationId, List<WorkerRow> workers, List<TaskRow> tasks) {
+    /** A live worker. {@code runningCount} and {@code standbyCount} count its copies. */
+    public record WorkerRow(ClusterStatus.Worker worker, boolean isCoordinator, int runningCount, int standbyCount) {}
+
+    static StatusView createView(String applicationId, ClusterStatus status, IntFunction<Long> changelogStarts) {
+        Map<WorkerId, Integer> runningCounts = new HashMap<>();
+        Map<WorkerId, Integer> standbyCounts = new HashMap<>();
+        List<TaskRow> tasks = new ArrayList<>();
+        for (ClusterStatus.Task task : status.tasks()) {
+            TaskRow row = TaskRow.createRow(task, () -> changelogStarts.apply(task.partition()));
+            tasks.add(row);
+            if (task.owner() != null && row.isRunning()) {
+                runningCounts.merge(task.owner().workerId(), 1, Integer::sum);
+            }
+            task.standbys().forEach(copy -> standbyCounts.merge(copy.workerId(), 1, Integer::sum));
+        }
+        List<WorkerRow> workers = status.workers().stream()
+                .map(worker -> new WorkerRow(
+                        worker,
+                        worker.id().equals(status.coordinator()),
+                        runningCounts.getOrDefault(worker.id(), 0),
+                        standbyCounts.getOrDefault(worker.id(), 0)))
+                .toList();
+        return new StatusView(applicationId, workers, tasks);
+    }
+
+    public long countRunningTasks() {
+        return tasks.stream().filter(TaskRow::isRunning).count();
+    }
+
+    public boolean isEveryTaskRunning() {
+        return countRunningTasks() == tasks.size();
+    }
+}

@@ -1,0 +1,144 @@
+package dev.attest.cli.traffic;
+
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.JobOptions;
+import dev.attest.cli.Main;
+import dev.attest.config.KafkaScope;
+import dev.attest.harness.check.CheckReport;
+import dev.attest.harness.check.CheckSettings;
+import dev.attest.harness.check.Checker;
+import dev.attest.harness.check.WaitRecorder;
+import dev.attest.harness.load.PaymentSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "check",
+        sortOptions = false,
+        description = "Checks that every committed input has exactly one result, in order, with the right totals.")
+public final class CheckCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Mixin
+    JobOptions job = new JobOptions();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "Results are missing after this time without progress. Default: 60s.")
+    Duration idleTimeout = Duration.ofSeconds(60);
+
+    @Option(
+            names = "--readers",
+            paramLabel = "N",
+            description = "Pairs of reading threads. Default: half of the cores, at most 8.")
+    int readerCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "Checks only the partitions whose number modulo N is --shard.")
+    int shardCount = 1;
+
+    @Option(names = "--shard", paramLabel = "INDEX", description = "Default: 0.")
+    int shardIndex;
+
+    @Option(
+            names = "--follow",
+            paramLabel = "DURATION",
+            description = "After the history, keeps checking for this time and measures each record's wait.")
+    @Nullable
+    Duration followDuration;
+
+    @Option(
+            names = "--wait-from",
+            paramLabel = "ORIGIN",
+            description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    WaitRecorder.Origin origin = WaitRecorder.Origin.INPUT_VISIBLE;
+
+    @Option(
+            names = "--series",
+            paramLabel = "FILE",
+            description = "With --follow, writes the waits of each second as CSV.")
+    @Nullable
+    Path seriesFile;
+
+    @Option(
+            names = "--imported-count",
+            paramLabel = "N",
+            description = "The UUIDs of the first N generated payments were imported, without totals.")
+    long importedCount;
+
+    @Option(
+            names = "--imported-seed",
+            paramLabel = "N",
+            description = "The seed of those payments; --merchants and --skew describe them too.")
+    long importedSeed;
+
+    @Mixin
+    WorkloadOptions importedWorkload = new WorkloadOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (Checker checker = Checker.start(createSettings())) {
+            CheckReport report = checker.checkAllInputs(idleTimeout);
+            if (followDuration != null) {
+                WaitRecorder waits = checker.startRecordingWaits(origin);
+                System.out.println("History checked; measuring waits.");
+                Thread.sleep(followDuration.toMillis());
+                report = checker.checkAllInputs(idleTimeout);
+                reportWaits(waits);
+            }
+            System.out.println(report);
+            return report.isValid() ? Main.SUCCESS : Main.FAILURE;
+        }
+    }
+
+    private CheckSettings createSettings() {
+        if (shardIndex < 0 || shardIndex >= shardCount) {
+            throw new IllegalArgumentException(
+                    "--shard (" + shardIndex + ") must be from 0 to below --shards (" + shardCount + ")");
+        }
+        CheckSettings settings = new CheckSettings(connection.getBootstrapServers(), job.inputTopic, job.outputTopic)
+                .addClientProperties(connection.getClientProperties(KafkaScope.CONSUMER))
+                .setWindow(job.window)
+                .setReaderCount(readerCount)
+                .setPartitionFilter(partition -> partition % shardCount == shardIndex);
+        if (importedCount > 0) {
+            PaymentSource imported = new PaymentSource(importedWorkload.createWorkload(importedSeed));
+            settings.setPreloadedIds(
+                    (merchantId, paymentId) -> imported.containsPayment(importedCount, merchantId, paymentId));
+        }
+        return settings;
+    }
+
+    private void reportWaits(WaitRecorder waits) throws IOException {
+        WaitRecorder.Summary total = waits.summarizeAll();
+        System.out.printf(
+                Locale.ROOT,
+                "Wait of %,d records: p50 %d ms, p99 %d ms, maximum %d ms%n",
+                total.recordCount(),
+                total.p50Ms(),
+                total.p99Ms(),
+                total.maxMs());
+        if (seriesFile != null) {
+            Stream<String> rows = waits.getSeries(1000).stream()
+                    .map(second -> second.startMs() + "," + second.recordCount() + "," + second.p50Ms() + ","
+                            + second.p99Ms() + "," + second.maxMs());
+            Files.write(
+                    seriesFile,
+                    Stream.concat(Stream.of("start_epoch_ms,record_count,p50_ms,p99_ms,max_ms"), rows)
+                            .toList());
+        }
+    }
+}

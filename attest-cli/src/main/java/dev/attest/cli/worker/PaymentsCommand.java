@@ -1,0 +1,97 @@
+package dev.attest.cli.worker;
+
+import dev.attest.Attest;
+import dev.attest.RunningWorker;
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.HttpEndpoints;
+import dev.attest.cli.HttpOptions;
+import dev.attest.cli.JobOptions;
+import dev.attest.cli.Main;
+import dev.attest.config.AttestConfig;
+import dev.attest.config.ConfigurationException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "payments",
+        description =
+                "Runs one worker of the payments job in the foreground. SIGTERM hands its tasks over. With --http-port, serves /metrics, /live and /ready.")
+public final class PaymentsCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Mixin
+    JobOptions job = new JobOptions();
+
+    @Option(
+            names = "--state-directory",
+            paramLabel = "DIRECTORY",
+            description = "Required unless --config sets state.dir.")
+    @Nullable
+    Path stateDirectory;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Processing threads. Default: 1.")
+    @Nullable
+    Integer threadCount;
+
+    @Option(
+            names = "--standby-replicas",
+            paramLabel = "N",
+            description = "Copies of each task on other workers. Default: 1.")
+    @Nullable
+    Integer standbyCount;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "The worker's name in status output.")
+    @Nullable
+    String workerName;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "The worker's failure domain.")
+    @Nullable
+    String zone;
+
+    @Mixin
+    HttpOptions http = new HttpOptions();
+
+    @Override
+    public Integer call() {
+        AttestConfig config = createConfig();
+        HttpEndpoints endpoints = http.bindEndpoints();
+        RunningWorker worker = endpoints == null
+                ? Attest.start(job.createApplication(), config)
+                : MonitoredWorker.startWorker(job.createApplication(), config, endpoints);
+        // Without halt, the JVM would exit with code 143 after SIGTERM.
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopWorker(worker))));
+        worker.getTermination().exceptionally(error -> null).join();
+        return Main.SUCCESS;
+    }
+
+    /** Hands the tasks over unless the worker has already failed, and returns the process's exit code. */
+    private static int stopWorker(RunningWorker worker) {
+        try {
+            worker.close();
+            worker.getTermination().join();
+            return Main.SUCCESS;
+        } catch (RuntimeException e) {
+            return Main.reportError(e);
+        }
+    }
+
+    private AttestConfig createConfig() {
+        Map<String, Object> settings = connection.readSettings();
+        ConnectionOptions.overrideSetting(settings, AttestConfig.STATE_DIR, stateDirectory);
+        ConnectionOptions.overrideSetting(settings, AttestConfig.NUM_STREAM_THREADS, threadCount);
+        ConnectionOptions.overrideSetting(settings, AttestConfig.NUM_STANDBY_REPLICAS, standbyCount);
+        ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_NAME, workerName);
+        ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_ZONE, zone);
+        if (!settings.containsKey(AttestConfig.STATE_DIR)) {
+            throw new ConfigurationException("--state-directory is required");
+        }
+        return AttestConfig.of(settings);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.attest.metrics;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.task.CopyReport;
+import dev.attest.worker.WorkerStatus;
+import java.util.Optional;
+
+/** Liveness and readiness, derived from a worker's progress. */
+public final class WorkerHealth {
+    private final long progressTimeoutMs;
+
+    public WorkerHealth(AttestConfig config) {
+        progressTimeoutMs = config.getWorkerSettings().progressTimeoutMs();
+    }
+
+    /**
+     * Returns why the process should be restarted: one of its threads is stuck in a step. A Kafka outage, a rebuild or
+     * a halt is no such reason, since a restart would not end it.
+     */
+    public Optional<String> findLivenessProblem(WorkerStatus status) {
+        return status.unresponsiveMs() > progressTimeoutMs
+                ? Optional.of("a thread has not finished a step for " + status.unresponsiveMs() + " ms")
+                : Optional.empty();
+    }
+
+    /**
+     * Returns why a rolling restart should not go on to the next worker: this one is not a member, does not commit, or
+     * has a copy that is halted or still reads its changelog.
+     */
+    public Optional<String> findReadinessProblem(WorkerStatus status) {
+        if (status.fault() != null) {
+            return Optional.of(status.fault());
+        }
+        if (!status.hasJoined() || status.report().isLeaving()) {
+            return Optional.of(status.hasJoined() ? "the worker is leaving" : "the worker has not joined");
+        }
+        if (status.report().stalledMs() > progressTimeoutMs) {
+            return Optional.of("no progress for " + status.report().stalledMs() + " ms");
+        }
+        return findLivenessProblem(status)
+                .or(() -> status.report().copies().stream()
+                        .filter(WorkerHealth::isUnready)
+                        .findFirst()
+                        .map(copy -> "task " + copy.partition() + " is " + copy.phase()));
+    }
+
+    private static boolean isUnready(CopyReport copy) {
+        return switch (copy.phase()) {
+            case RESTORING, ACQUIRING, HALTED -> true;
+            case STANDBY, RUNNING, SUSPENDED, CLOSED -> false;
+        };
+    }
+}

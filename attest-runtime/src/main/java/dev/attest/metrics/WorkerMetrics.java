@@ -1,0 +1,164 @@
+package dev.attest.metrics;
+
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
+import dev.attest.task.WorkerListener;
+import dev.attest.worker.WorkerStatus;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes one worker's metrics, which {@code docs/operations.md} lists.
+ *
+ * <pre>{@code
+ * WorkerMetrics metrics = new WorkerMetrics(registry);
+ * RunningWorker worker = Attest.start(application, config, metrics);
+ * metrics.bindStatus(worker::getStatus);
+ * }</pre>
+ */
+public final class WorkerMetrics implements WorkerListener {
+    private static final long MAX_STATUS_AGE_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final MeterRegistry registry;
+    private final Timer commitLatency;
+    private final Counter outputCount;
+    private final Counter sessionEndCount;
+    private final Counter wipeCount;
+    private final Map<Integer, List<Meter>> taskMeters = new ConcurrentHashMap<>();
+    private final Set<Integer> wipedPartitions = ConcurrentHashMap.newKeySet();
+    private @Nullable Supplier<WorkerStatus> statusSource;
+    private Map<Integer, CopyReport> copies = Map.of();
+    private long copiesReadNanos;
+
+    public WorkerMetrics(MeterRegistry registry) {
+        this.registry = registry;
+        commitLatency = Timer.builder("attest.commit.latency")
+                .publishPercentileHistogram()
+                .maximumExpectedValue(Duration.ofSeconds(10))
+                .register(registry);
+        outputCount = registry.counter("attest.outputs.committed");
+        sessionEndCount = registry.counter("attest.sessions.ended");
+        wipeCount = registry.counter("attest.wipes");
+        // An alert on an increase needs the series to exist before the first event.
+        getVerdictCounter(Verdict.Kind.REBUILD, true);
+        Arrays.stream(Verdict.Kind.values()).forEach(kind -> getVerdictCounter(kind, false));
+    }
+
+    /** Registers the gauges that read the worker's status. */
+    public void bindStatus(Supplier<WorkerStatus> source) {
+        synchronized (this) {
+            statusSource = source;
+            copiesReadNanos = System.nanoTime() - MAX_STATUS_AGE_NANOS;
+        }
+        for (PhaseName phase : PhaseName.values()) {
+            Gauge.builder("attest.tasks", () -> sumCopies(copy -> copy.phase() == phase ? 1 : 0))
+                    .tag("phase", phase.name())
+                    .register(registry);
+        }
+        Gauge.builder("attest.disk", () -> sumCopies(CopyReport::diskBytes))
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("attest.stalled", () -> source.get().report().stalledMs() / 1000.0)
+                .baseUnit("seconds")
+                .register(registry);
+    }
+
+    @Override
+    public void onTransition(int partition, PhaseName from, PhaseName to) {
+        if (to == PhaseName.CLOSED) {
+            Optional.ofNullable(taskMeters.remove(partition)).ifPresent(meters -> meters.forEach(registry::remove));
+        } else {
+            taskMeters.computeIfAbsent(partition, this::registerTaskMeters);
+        }
+        if (to == PhaseName.STANDBY) {
+            wipedPartitions.remove(partition);
+        }
+    }
+
+    @Override
+    public void onVerdict(int partition, Verdict verdict) {
+        getVerdictCounter(verdict.kind(), wipedPartitions.remove(partition)).increment();
+    }
+
+    @Override
+    public void onWipe(int partition, String reason) {
+        wipedPartitions.add(partition);
+        wipeCount.increment();
+    }
+
+    @Override
+    public void onCommit(long latencyMs, int taskCount, int committedOutputCount) {
+        commitLatency.record(latencyMs, TimeUnit.MILLISECONDS);
+        outputCount.increment(committedOutputCount);
+    }
+
+    @Override
+    public void onSessionEnd(UUID sessionId, String reason) {
+        sessionEndCount.increment();
+    }
+
+    /** A verdict's own reason is free text, so the tag is one of a fixed set. */
+    private Counter getVerdictCounter(Verdict.Kind kind, boolean wasWiped) {
+        String reason = switch (kind) {
+            case REUSE -> "at_last_commit";
+            case REPLAY -> "behind_last_commit";
+            case REBUILD -> wasWiped ? "damaged_or_too_old" : "no_local_state";
+            case HALT -> "needs_operator";
+        };
+        return registry.counter("attest.verdicts", "verdict", kind.name(), "reason", reason);
+    }
+
+    private List<Meter> registerTaskMeters(int partition) {
+        String task = Integer.toString(partition);
+        return List.of(
+                Gauge.builder("attest.task.input.lag", () -> readCopy(partition, CopyReport::inputLag))
+                        .tag("task", task)
+                        .register(registry),
+                Gauge.builder("attest.task.changelog.lag", () -> readCopy(partition, CopyReport::changelogLag))
+                        .tag("task", task)
+                        .register(registry),
+                FunctionCounter.builder(
+                                "attest.task.processed",
+                                this,
+                                metrics -> metrics.readCopy(partition, CopyReport::processedCount))
+                        .tag("task", task)
+                        .register(registry));
+    }
+
+    private double readCopy(int partition, ToLongFunction<CopyReport> field) {
+        CopyReport copy = getCopies().get(partition);
+        return copy == null || field.applyAsLong(copy) < 0 ? Double.NaN : (double) field.applyAsLong(copy);
+    }
+
+    private long sumCopies(ToLongFunction<CopyReport> field) {
+        return getCopies().values().stream().mapToLong(field).sum();
+    }
+
+    /** Reading the status takes time in proportion to the tasks, so the gauges of one scrape share it. */
+    private synchronized Map<Integer, CopyReport> getCopies() {
+        if (statusSource != null && System.nanoTime() - copiesReadNanos >= MAX_STATUS_AGE_NANOS) {
+            copies = statusSource.get().report().copies().stream()
+                    .collect(Collectors.toMap(CopyReport::partition, copy -> copy));
+            copiesReadNanos = System.nanoTime();
+        }
+        return copies;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.attest.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.control.WorkerId;
+import dev.attest.placement.WorkerReport;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
+import dev.attest.worker.WorkerStatus;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class WorkerMonitoringTest {
+    private final WorkerHealth health =
+            new WorkerHealth(AttestConfig.of(Map.of("bootstrap.servers", "localhost:1", "application.id", "test")));
+
+    @Test
+    void isLiveButNotReadyWhileItCannotCommitOrRestores() {
+        for (WorkerStatus status : List.of(
+                createStatus(0, 60_000, PhaseName.RUNNING),
+                createStatus(0, 0, PhaseName.RESTORING),
+                createStatus(0, 0, PhaseName.HALTED))) {
+            assertThat(health.findLivenessProblem(status)).isEmpty();
+            assertThat(health.findReadinessProblem(status)).isPresent();
+        }
+        assertThat(health.findReadinessProblem(createStatus(0, 100, PhaseName.RUNNING)))
+                .isEmpty();
+    }
+
+    @Test
+    void isNotLiveWhileAThreadIsStuck() {
+        assertThat(health.findLivenessProblem(createStatus(60_000, 60_000, PhaseName.RUNNING)))
+                .isPresent();
+    }
+
+    @Test
+    void countsVerdictsByReasonAndRemovesTheMetersOfAClosedTask() {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        WorkerMetrics metrics = new WorkerMetrics(registry);
+        metrics.bindStatus(() -> createStatus(0, 0, PhaseName.RUNNING));
+        metrics.onTransition(3, PhaseName.CLOSED, PhaseName.ACQUIRING);
+        metrics.onWipe(3, "bad checksum");
+        metrics.onVerdict(3, new Verdict(Verdict.Kind.REBUILD, "bad checksum"));
+
+        assertThat(registry.get("attest.verdicts")
+                        .tag("reason", "damaged_or_too_old")
+                        .counter()
+                        .count())
+                .isEqualTo(1);
+        assertThat(registry.get("attest.task.input.lag")
+                        .tag("task", "3")
+                        .gauge()
+                        .value())
+                .isEqualTo(42);
+        assertThat(registry.get("attest.tasks").tag("phase", "RUNNING").gauge().value())
+                .isEqualTo(1);
+        metrics.onTransition(3, PhaseName.RUNNING, PhaseName.CLOSED);
+        assertThat(registry.find("attest.task.input.lag").gauges()).isEmpty();
+    }
+
+    private static WorkerStatus createStatus(long unresponsiveMs, long stalledMs, PhaseName phase) {
+        CopyReport copy = new CopyReport(3, phase, 10, 0, 42, null, false, 0, 0);
+        return new WorkerStatus(
+                new WorkerId(new UUID(1, 1), new UUID(2, 2)),
+                true,
+                null,
+                unresponsiveMs,
+                new WorkerReport(stalledMs, false, List.of(copy)));
+    }
+}

@@ -1,0 +1,81 @@
+# UNTESTED: this example has not been applied to a Kubernetes cluster.
+# The image needs Java 17 or later, bash, and the distribution unpacked in /opt/attest.
+# The Secret "payments-config" holds worker.properties, with bootstrap.servers and any TLS or SASL settings.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: payments
+spec:
+  serviceName: payments
+  replicas: 3
+  podManagementPolicy: Parallel
+  # A new worker is ready before it is given copies; this leaves time for them to arrive.
+  minReadySeconds: 30
+  selector:
+    matchLabels: { app: payments }
+  template:
+    metadata:
+      labels: { app: payments }
+    spec:
+      terminationGracePeriodSeconds: 120
+      securityContext: { runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000 }
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: payments }
+      containers:
+        - name: worker
+          image: registry.example.com/attest:0.1.0
+          command:
+            - /opt/attest/bin/attest
+            - payments
+            - --config=/etc/attest/worker.properties
+            - --state-directory=/var/lib/attest/state
+            - --name=$(POD_NAME)
+            - --http-host=0.0.0.0
+            - --http-port=9404
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: { fieldPath: metadata.name }
+            - name: ATTEST_CACHE_DIRECTORY
+              value: /var/lib/attest/cache
+          ports:
+            - { name: http, containerPort: 9404 }
+          startupProbe:
+            httpGet: { path: /live, port: http }
+            periodSeconds: 2
+            failureThreshold: 60
+          livenessProbe:
+            httpGet: { path: /live, port: http }
+          readinessProbe:
+            httpGet: { path: /ready, port: http }
+          resources:
+            # The limit includes the page cache, which speeds up reads of state.
+            requests: { cpu: "1", memory: 3Gi }
+            limits: { memory: 3Gi }
+          volumeMounts:
+            - { name: state, mountPath: /var/lib/attest }
+            - { name: config, mountPath: /etc/attest, readOnly: true }
+      volumes:
+        - name: config
+          secret: { secretName: payments-config }
+  volumeClaimTemplates:
+    - metadata:
+        name: state
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 100Gi }
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: payments
+spec:
+  clusterIP: None
+  selector: { app: payments }
+  ports:
+    - { name: http, port: 9404 }
