@@ -111,9 +111,7 @@ final class Coordinator {
         for (int partition = 0; partition < context.taskCount(); partition++) {
             tasks.add(createTask(partition, namedPeers, nowMs));
         }
-        List<Peer> livePeers = detector.getPeers().stream()
-                .filter(peer -> !peer.isDead && peer.heartbeat != null)
-                .toList();
+        List<Peer> livePeers = detector.listLivePeers();
         long disruptionMs = Math.max(leaders.getLastChangeMs(), detector.getLastOutageMs());
         boolean isLogDisrupted = leaders.hasLeaderlessPartition()
                 || nowMs - disruptionMs < context.settings().progressTimeoutMs();

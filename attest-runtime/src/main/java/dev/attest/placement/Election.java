@@ -39,6 +39,7 @@ final class Election {
     private long beaconOffset = -1;
     private long beaconReadMs;
     private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(-1L);
+    private long selectedMs = Long.MIN_VALUE / 2;
     private long sentMs = Long.MIN_VALUE / 2;
     private long requestSentMs = Long.MIN_VALUE / 2;
 
@@ -47,6 +48,7 @@ final class Election {
         beaconIntervalMs = context.settings().failureTimeoutMs() / 2;
         beaconTimeoutMs = 3 * beaconIntervalMs;
         jitterFraction = context.random().nextDouble();
+        beaconReadMs = context.clock().getMonotonicMs();
     }
 
     /** Reads the latest beacon, and returns whether it asks for this worker's details. */
@@ -82,6 +84,11 @@ final class Election {
                                 worker.directoryId().equals(context.worker().directoryId()));
     }
 
+    /** Returns for how long the next beacon has been overdue. Meanwhile this worker may be missing placements. */
+    long getOverdueMs(long nowMs) {
+        return Math.max(0, nowMs - beaconReadMs - beaconTimeoutMs);
+    }
+
     private boolean isCoordinator() {
         return leadership.succession().indexOf(context.worker()) == 0;
     }
@@ -96,13 +103,12 @@ final class Election {
         boolean isReadBack = pendingAppend.isDone()
                 && (pendingAppend.isCompletedExceptionally() || pendingAppend.join() <= beaconOffset);
         if (!isReadBack
-                || nowMs - sentMs < MIN_BEACON_INTERVAL_MS
+                || nowMs - selectedMs < MIN_BEACON_INTERVAL_MS
                 || !(isCoordinator() || shouldTakeOver(detector, nowMs))) {
             return;
         }
-        List<Peer> livePeers = detector.getPeers().stream()
-                .filter(peer -> !peer.isDead && peer.heartbeat != null)
-                .toList();
+        selectedMs = nowMs;
+        List<Peer> livePeers = detector.listLivePeers();
         List<WorkerId> succession = selectSuccession(livePeers);
         boolean needsReports =
                 nowMs - requestSentMs >= beaconIntervalMs && livePeers.stream().anyMatch(peer -> peer.details == null);
@@ -120,7 +126,7 @@ final class Election {
         List<WorkerId> succession = leadership.succession();
         int index = succession.indexOf(context.worker());
         List<WorkerId> predecessors = index < 0 ? succession : succession.subList(0, index);
-        // Every timeout starts at once, also after the first live predecessor.
+        // Counting them all starts the timeouts of unknown predecessors together.
         long liveCount = predecessors.stream()
                 .filter(worker -> !detector.expectPeer(worker, nowMs).isDead)
                 .count();

@@ -4,6 +4,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.runtime.WorkerSettings;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,13 @@ final class FailureDetector {
         return peers.values();
     }
 
+    /** Returns the workers that have sent a heartbeat and are not dead. */
+    List<Peer> listLivePeers() {
+        return peers.values().stream()
+                .filter(peer -> !peer.isDead && peer.heartbeat != null)
+                .toList();
+    }
+
     /** Returns the entry of a worker that a control record names, and starts its timeout if it is unknown. */
     Peer expectPeer(WorkerId id, long nowMs) {
         Peer peer = peers.get(id);
@@ -80,9 +88,15 @@ final class FailureDetector {
         }
         peer.heartbeat = heartbeat;
         restartTimeout(peer, nowMs);
-        if (heartbeat.details() != null) {
-            peer.setDetails(heartbeat.details(), nowMs);
-            changeCount++;
+        Heartbeat.Details details = heartbeat.details();
+        if (details != null) {
+            if (previous == null
+                    || previous.state() != heartbeat.state()
+                    || peer.details == null
+                    || Heartbeat.hasStateChanged(peer.details.copies(), details.copies())) {
+                changeCount++;
+            }
+            peer.setDetails(details, nowMs);
         }
         if (heartbeat.state() == Heartbeat.State.EXITED) {
             markDead(peer, nowMs, "it has exited");
@@ -196,7 +210,7 @@ final class FailureDetector {
         return lastOutageMs;
     }
 
-    /** Returns a number that grows whenever the planner's input may have changed. */
+    /** Returns a number that grows whenever a worker or one of its copies changes state. */
     long getChangeCount() {
         return changeCount;
     }

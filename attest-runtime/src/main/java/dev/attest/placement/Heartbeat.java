@@ -9,6 +9,7 @@ import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ record Heartbeat(
         @Nullable Details details) {
     private static final int FORMAT_VERSION = 1;
 
-    /** Keeps the report of 2,048 copies below the default message size limit. */
-    private static final int MAX_REASON_LENGTH = 300;
+    /** The characters that the verdict reasons of one heartbeat share, which keeps it below Kafka's default size limit. */
+    private static final int MAX_REASONS_LENGTH = 300_000;
 
     enum State {
         ACTIVE,
@@ -38,6 +39,24 @@ record Heartbeat(
     }
 
     record Details(String workerName, String zone, int threadCount, List<CopyReport> copies) {}
+
+    /** Returns whether two reports of a worker's copies differ in more than their offsets and counters. */
+    static boolean hasStateChanged(List<CopyReport> previous, List<CopyReport> next) {
+        if (previous.size() != next.size()) {
+            return true;
+        }
+        for (int i = 0; i < next.size(); i++) {
+            CopyReport before = previous.get(i);
+            CopyReport after = next.get(i);
+            if (before.partition() != after.partition()
+                    || before.phase() != after.phase()
+                    || before.isBlocked() != after.isBlocked()
+                    || !Objects.equals(before.verdict(), after.verdict())) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     byte[] encode() {
         WireWriter writer = new WireWriter(FORMAT_VERSION);
@@ -50,11 +69,17 @@ record Heartbeat(
                         value -> writer.writeString(value.workerName())
                                 .writeString(value.zone())
                                 .writeLong(value.threadCount())
-                                .writeList(value.copies(), copy -> writeCopy(writer, copy)))
+                                .writeList(
+                                        value.copies(),
+                                        copy -> writeCopy(
+                                                writer,
+                                                copy,
+                                                MAX_REASONS_LENGTH
+                                                        / value.copies().size())))
                 .toByteArray();
     }
 
-    private static void writeCopy(WireWriter writer, CopyReport copy) {
+    private static void writeCopy(WireWriter writer, CopyReport copy, int maxReasonLength) {
         writer.writeLong(copy.partition())
                 .writeEnum(copy.phase())
                 .writeLong(copy.changelogOffset())
@@ -64,7 +89,7 @@ record Heartbeat(
                         Stream.ofNullable(copy.verdict()).toList(),
                         verdict -> writer.writeEnum(verdict.kind())
                                 .writeString(verdict.reason()
-                                        .substring(0, Math.min(verdict.reason().length(), MAX_REASON_LENGTH))))
+                                        .substring(0, Math.min(verdict.reason().length(), maxReasonLength))))
                 .writeLong(copy.isBlocked() ? 1 : 0)
                 .writeLong(copy.processedCount())
                 .writeLong(copy.diskBytes());

@@ -3,7 +3,6 @@ package dev.attest.placement;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +47,12 @@ final class HeartbeatSender {
         areDetailsRequested = true;
     }
 
-    /** Sends a heartbeat if one is due, and returns the milliseconds until the next call. */
-    long sendIfDue(long nowMs) {
+    /**
+     * Sends a heartbeat if one is due, and returns the milliseconds until the next call.
+     *
+     * @param beaconOverdueMs counts as a stall, because a worker that cannot read the control topic cannot take a task
+     */
+    long sendIfDue(long nowMs, long beaconOverdueMs) {
         long intervalMs = context.settings().heartbeatIntervalMs();
         // A report costs time in proportion to its copies.
         long minIntervalMs =
@@ -67,11 +70,11 @@ final class HeartbeatSender {
             return intervalMs;
         }
         isWaiting = false;
-        send(nowMs, report);
+        send(nowMs, report, Math.max(report.stalledMs(), beaconOverdueMs));
         return intervalMs;
     }
 
-    private void send(long nowMs, WorkerReport report) {
+    private void send(long nowMs, WorkerReport report, long stalledMs) {
         Heartbeat.Details details = null;
         if (areDetailsRequested
                 || nowMs - detailsSentMs >= DETAILS_INTERVAL_MS
@@ -86,7 +89,7 @@ final class HeartbeatSender {
         sentMs = nowMs;
         isHeartbeatRequested = false;
         areDetailsRequested = false;
-        pendingAppend = append(new Heartbeat(context.worker(), nowMs - startMs, state, report.stalledMs(), details));
+        pendingAppend = append(new Heartbeat(context.worker(), nowMs - startMs, state, stalledMs, details));
         var unused = pendingAppend.thenRun(() -> {
             if (isWaiting) {
                 context.wakeup().run();
@@ -110,24 +113,9 @@ final class HeartbeatSender {
         return copy.phase() == PhaseName.ACQUIRING || copy.phase() == PhaseName.RESTORING;
     }
 
-    /** Returns whether {@code report} differs from the last one sent in more than its counters. */
     private boolean hasChanged(WorkerReport report) {
-        WorkerReport previous = sentReport;
-        if (previous == null
-                || previous.isLeaving() != report.isLeaving()
-                || previous.copies().size() != report.copies().size()) {
-            return true;
-        }
-        for (int i = 0; i < report.copies().size(); i++) {
-            CopyReport before = previous.copies().get(i);
-            CopyReport after = report.copies().get(i);
-            if (before.partition() != after.partition()
-                    || before.phase() != after.phase()
-                    || before.isBlocked() != after.isBlocked()
-                    || !Objects.equals(before.verdict(), after.verdict())) {
-                return true;
-            }
-        }
-        return false;
+        return sentReport == null
+                || sentReport.isLeaving() != report.isLeaving()
+                || Heartbeat.hasStateChanged(sentReport.copies(), report.copies());
     }
 }

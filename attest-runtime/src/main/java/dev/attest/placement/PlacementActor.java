@@ -68,7 +68,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
         } else {
             close();
         }
-        return Math.min(delayMs, sender.sendIfDue(context.clock().getMonotonicMs()));
+        return Math.min(delayMs, sender.sendIfDue(context.clock().getMonotonicMs(), election.getOverdueMs(nowMs)));
     }
 
     /** Announces that the worker is gone. Completes when the announcement is appended or has failed. */

@@ -27,7 +27,7 @@ class ManyWorkersTest {
         long failoverMs = application.waitUntilRunning();
 
         System.out.printf(
-                "RESULT running after %d ms, standbys after %d ms, failover %d ms; coordinator %.3f cores, longest step %d ms%n",
+                "running after %d ms, standbys after %d ms, failover %d ms; coordinator %.3f cores, longest step %d ms%n",
                 startMs, standbyMs, failoverMs, cpuNanos / 3e9, coordinator.maxStepNanos / 1_000_000);
         assertThat(standbyMs).isLessThan(30_000);
         assertThat(failoverMs).isLessThan(1_300);

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each task to the copy that can run it soonest, and completes planned moves. */
 final class OwnerSelector {
-    /** The time that an owner has to open its copy before its offset is compared with a standby's. */
-    private static final long OPEN_TIMEOUT_MS = 500;
 
     private OwnerSelector() {}
 
@@ -118,7 +116,7 @@ final class OwnerSelector {
     /** Opens the best other copy beside a restoring owner, and switches to it if it catches up well ahead. */
     private static void raceOwner(DraftTask task, DraftWorker owner) {
         DraftWorker best = findBestCopy(task, null);
-        if (best == null || task.state.unchangedMs() < OPEN_TIMEOUT_MS) {
+        if (best == null) {
             return;
         }
         long leadOffsets = best.getOffset(task) - owner.getOffset(task);

@@ -1,0 +1,92 @@
+package dev.attest.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.WorkerId;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.UnsupportedFormatException;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class WireFormatTest {
+    private static final WorkerId WORKER = new WorkerId(new UUID(1, 2), new UUID(3, 4));
+    private static final String WORKER_HEX = "0100000000000000020000000000000003000000000000000400000000000000";
+    private static final CopyReport COPY =
+            new CopyReport(5, PhaseName.RUNNING, 6, -1, 7, new Verdict(Verdict.Kind.REPLAY, "r"), true, 8, 9);
+    private static final Heartbeat HEARTBEAT = createHeartbeat(List.of(COPY));
+
+    private static Heartbeat createHeartbeat(List<CopyReport> copies) {
+        return new Heartbeat(WORKER, 10, Heartbeat.State.LEAVING, 11, new Heartbeat.Details("n", "z", 2, copies));
+    }
+
+    @Test
+    void heartbeatMatchesFormatVersion1() {
+        byte[] expected = HexFormat.of()
+                .parseHex("01" + WORKER_HEX + "140216" + "01016e017a04" + "010a060c010e" + "01020172" + "021012");
+
+        assertThat(HEARTBEAT.encode()).isEqualTo(expected);
+        assertThat(Heartbeat.decode(expected)).isEqualTo(HEARTBEAT);
+    }
+
+    @Test
+    void beaconMatchesFormatVersion1() {
+        Leadership leadership = new Leadership(List.of(WORKER), 1, 2, 3);
+        byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "020406");
+
+        assertThat(leadership.encode().payload()).isEqualTo(expected);
+        assertThat(Leadership.decode(new ControlRecord.Beacon(expected))).isEqualTo(leadership);
+    }
+
+    @Test
+    void heartbeatWithLongReasonsFitsDefaultMessageSize() {
+        CopyReport copy = new CopyReport(
+                2047,
+                PhaseName.HALTED,
+                Long.MAX_VALUE,
+                -1,
+                0,
+                new Verdict(Verdict.Kind.HALT, "\u20ac".repeat(5_000)),
+                false,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE);
+
+        assertThat(createHeartbeat(Collections.nCopies(2048, copy)).encode()).hasSizeLessThan(1_000_000);
+    }
+
+    @Test
+    void rejectsTruncatedHeartbeats() {
+        byte[] bytes = HEARTBEAT.encode();
+        for (int length = 0; length < bytes.length; length++) {
+            byte[] prefix = Arrays.copyOf(bytes, length);
+            assertThatThrownBy(() -> Heartbeat.decode(prefix)).isInstanceOf(CorruptionException.class);
+        }
+    }
+
+    @Test
+    void mutatedHeartbeatsDecodeOrFailCleanly() {
+        Random random = new Random(1);
+        int rejectedCount = 0;
+        for (int round = 0; round < 20_000; round++) {
+            byte[] bytes = HEARTBEAT.encode();
+            for (int i = random.nextInt(4); i >= 0; i--) {
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+            }
+            try {
+                Heartbeat.decode(bytes);
+            } catch (CorruptionException | UnsupportedFormatException e) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isBetween(1_000, 19_000);
+    }
+}
