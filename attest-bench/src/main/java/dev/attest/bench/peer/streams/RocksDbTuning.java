@@ -8,10 +8,14 @@ import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 
 /** RocksDB options for point lookups that usually miss. */
 public final class RocksDbTuning implements RocksDBConfigSetter {
-    // Kafka Streams has loaded the native library before it loads this class.
+    static {
+        RocksDB.loadLibrary();
+    }
+
     private static final Cache SHARED_CACHE = new LRUCache(256 << 20);
 
     private final BloomFilter filter = new BloomFilter(12);
