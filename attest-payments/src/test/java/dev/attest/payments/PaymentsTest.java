@@ -1,0 +1,171 @@
+package dev.attest.payments;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputRecord;
+import dev.attest.api.Topic;
+import dev.attest.testkit.TestDriver;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+
+class PaymentsTest {
+    private static final Topic<String, String> INPUT = Topic.of("payments", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> OUTPUT = Topic.of("results", Serdes.String(), Serdes.String());
+
+    private final TestDriver driver = new TestDriver(createApplication(100));
+
+    @Test
+    void resultsCarryTheKeyTimestampAndHeaders() {
+        Header trace = new RecordHeader("traceparent", new byte[] {1});
+        driver.send(INPUT, "m", formatPayment("a", 5, "eur"), 7_000, trace);
+        driver.send(INPUT, "m", formatPayment("a", 9, "USD"), 6_000);
+        driver.send(INPUT, "m", "{\"payment_id\":\"b\"}", 8_000);
+
+        List<InputRecord<String, String>> results = driver.readOutput(OUTPUT);
+
+        assertThat(results).extracting(InputRecord::getValue).containsExactlyElementsOf("""
+                {"status":"accepted","payment_id":"a","currency":"EUR","total_minor":5,"payment_count":1,"partition":0,"offset":0}
+                {"status":"duplicate","payment_id":"a","currency":"USD","total_minor":0,"payment_count":0,"partition":0,"offset":1}
+                {"status":"rejected","reason":"amount_minor is missing","partition":0,"offset":2}
+                """.lines()
+                .toList());
+        assertThat(results).extracting(InputRecord::getKey).containsOnly("m");
+        assertThat(results).extracting(InputRecord::getTimestampMs).containsExactly(7_000L, 6_000L, 8_000L);
+        assertThat(results.get(0).getHeaders()).containsExactly(trace);
+    }
+
+    @Test
+    void idsAreScopedToTheirMerchant() {
+        assertThat(pay("m", "ab", 1, 0)).contains("accepted");
+        assertThat(pay("ma", "b", 1, 0)).contains("accepted");
+        assertThat(pay("n", "ab", 1, 0)).contains("accepted");
+        assertThat(pay("m", "AB", 1, 0)).contains("accepted");
+        assertThat(readTotals("m")).isEqualTo(Map.of("EUR", new Total(2, 2)));
+    }
+
+    @Test
+    void windowCountsWholeSecondsOfStreamTimeFromTheFirstAcceptance() {
+        pay("other", "x", 1, 10_999);
+        assertThat(pay("m", "a", 1, 0)).contains("accepted");
+        assertThat(pay("m", "a", 1, 110_999)).contains("duplicate");
+        driver.send(INPUT, null, null, 111_000);
+        assertThat(driver.readOutput(OUTPUT).get(0).getValue()).contains("key is null");
+        assertThat(pay("m", "a", 1, 0)).contains("accepted");
+    }
+
+    @Test
+    void timestampFarInTheFutureExpiresNothing() {
+        driver.setWallClock(Instant.ofEpochSecond(1));
+        pay("m", "a", 1, 1_000);
+        assertThat(pay("m", "b", 1, 3_601_001)).contains("accepted");
+        driver.crashAndRebuild();
+        assertThat(pay("m", "a", 1, 1_000)).contains("duplicate");
+        assertThat(pay("m", "a", 1, 3_601_000)).contains("accepted");
+    }
+
+    @Test
+    void longerWindowRevivesNoExpiredId() {
+        pay("m", "expired", 1, 0);
+        pay("m", "live", 1, 101_000);
+        driver.crashAndUpgrade(createApplication(1_000));
+        assertThat(pay("m", "expired", 1, 500_000)).contains("accepted");
+        assertThat(pay("m", "live", 1, 500_000)).contains("duplicate");
+    }
+
+    @Test
+    void overflowIsTestedAfterTheDuplicateAndRemembersNoId() {
+        pay("m", "a", Long.MAX_VALUE, 0);
+        assertThat(pay("m", "a", 1, 0)).contains("duplicate");
+        assertThat(pay("m", "b", 1, 0)).contains("rejected", "overflow");
+        assertThat(pay("m", "b", Long.MIN_VALUE, 0)).contains("accepted", "\"total_minor\":-1,");
+        assertThat(pay("m", "c", Long.MIN_VALUE, 0)).contains("rejected", "overflow");
+    }
+
+    @Test
+    void invalidKeysAndHugeRecordsNeverBlockThePartition() {
+        driver.send(INPUT, "", formatPayment("a", 1, "EUR"), 0);
+        driver.send(INPUT, "m", null, 0);
+        driver.send(
+                Topic.of("payments", Serdes.ByteArray(), Serdes.String()),
+                new byte[] {-1},
+                formatPayment("a", 1, "EUR"),
+                0);
+        driver.send(INPUT, "m".repeat((1 << 20) - 2), "{}", 0);
+        assertThat(driver.readOutput(OUTPUT))
+                .hasSize(4)
+                .allMatch(result -> result.getValue().contains("rejected"));
+
+        driver.send(INPUT, "m", formatPayment("a", 1, "EUR"), 0, new RecordHeader("h", new byte[(1 << 20) - 60]));
+        assertThat(driver.readOutput(OUTPUT)).singleElement().satisfies(result -> {
+            assertThat(result.getKey()).isEqualTo("m");
+            assertThat(result.getValue()).contains("accepted", "\"payment_count\":1");
+        });
+    }
+
+    @Test
+    void importIsIdempotentAndAddsToLiveTraffic() {
+        pay("m", "live", 5, 150_000);
+        ImportBatch batch = new ImportBatch();
+        batch.addId(toBytes("m"), toBytes("expired"), 99_000);
+        batch.addId(toBytes("m"), toBytes("old"), 100_000);
+        batch.addId(toBytes("m"), toBytes("new"), 200_000);
+        batch.addId(toBytes("m"), toBytes("new"), 200_000);
+        batch.addTotal(toBytes("m"), toBytes("EUR"), new Total(1_000, 10));
+        sendImport(batch);
+        assertThat(pay("m", "old", 1, 0)).contains("duplicate", "\"total_minor\":1005,\"payment_count\":11");
+        assertThat(pay("m", "expired", 1, 0)).contains("accepted");
+        sendImport(batch);
+        driver.crashAndRebuild();
+        assertThat(pay("m", "new", 1, 201_000)).contains("duplicate");
+        assertThat(pay("m", "old", 1, 201_000)).contains("accepted");
+        assertThat(readTotals("m")).isEqualTo(Map.of("EUR", new Total(1_007, 13)));
+
+        ImportBatch correction = new ImportBatch();
+        correction.addTotal(toBytes("m"), toBytes("EUR"), new Total(2_000, 20));
+        sendImport(correction);
+        assertThat(readTotals("m")).isEqualTo(Map.of("EUR", new Total(2_007, 23)));
+    }
+
+    @Test
+    void malformedImportHaltsWithItsOffset() {
+        driver.send(Payments.IMPORTS, null, new byte[] {1, 0, 2}, 0);
+        assertThatThrownBy(driver::processInput).hasMessageContainingAll("test-import", "offset 0", "malformed");
+    }
+
+    private static Application createApplication(long windowSeconds) {
+        return Payments.createApplication(INPUT.name(), OUTPUT.name(), Duration.ofSeconds(windowSeconds));
+    }
+
+    private String pay(String merchant, String id, long amount, long timestampMs) {
+        driver.send(INPUT, merchant, formatPayment(id, amount, "EUR"), timestampMs);
+        List<InputRecord<String, String>> results = driver.readOutput(OUTPUT);
+        assertThat(results).hasSize(1);
+        return results.get(0).getValue();
+    }
+
+    private void sendImport(ImportBatch batch) {
+        driver.send(Payments.IMPORTS, null, batch.toByteArray(), batch.getTimestampMs());
+        assertThat(driver.readOutput(OUTPUT)).isEmpty();
+    }
+
+    private Map<String, Total> readTotals(String merchant) {
+        return driver.readCommitted(0, state -> Payments.readTotals(state, merchant));
+    }
+
+    private static String formatPayment(String id, long amount, String currency) {
+        return "{\"payment_id\":\"" + id + "\",\"amount_minor\":" + amount + ",\"currency\":\"" + currency + "\"}";
+    }
+
+    private static byte[] toBytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
