@@ -77,8 +77,8 @@ final class Election {
     /** Returns whether this worker should read heartbeats. */
     boolean isObserver(long nowMs) {
         long jitterMs = (long) (jitterFraction * JITTER_PER_WORKER_MS * leadership.workerCount());
-        return beaconOffset < 0
-                || nowMs - beaconReadMs >= beaconTimeoutMs + jitterMs
+        // A beacon that is still in flight can make this worker the coordinator after it has read a competitor's.
+return beaconOffset < 0 || nowMs - sentMs < beaconTimeoutMs || nowMs - beaconReadMs >= beaconTimeoutMs + jitterMs
                 || leadership.succession().stream()
                         .anyMatch(worker ->
                                 worker.directoryId().equals(context.worker().directoryId()));
