@@ -59,8 +59,12 @@ record AttestSystem(String name, Path launcher, List<String> properties) impleme
                             task.path("partition").asInt(), task.path("worker").asText());
                 }
             }
-            return new Assignment(
-                    owners, Optional.ofNullable(status.path("coordinator").textValue()));
+            Optional<String> coordinator = status.path("workers")
+                    .valueStream()
+                    .filter(worker -> worker.path("coordinator").asBoolean())
+                    .map(worker -> worker.path("name").asText())
+                    .findFirst();
+            return new Assignment(owners, coordinator);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -13,7 +13,10 @@ final class PeerCommand {
 
     /** Returns a mutable command that runs {@code mainClass} from the build output of {@code module}. */
     static List<String> createCommand(String module, String mainClass, WorkerSpec spec) {
-        Path target = Installation.getLauncher().resolveSibling(module).resolve("target");
+        // The launcher of a checkout is attest-cli/target/bin/attest.
+        Path target = Installation.getLauncher()
+                .resolve("../../../../" + module + "/target")
+                .normalize();
         Path jar = target.resolve(module + ".jar");
         if (!Files.exists(jar)) {
             throw new IllegalArgumentException(jar + " is missing: run mvn package -DskipTests -Pflink");
