@@ -20,6 +20,7 @@
     <module>attest-payments</module>
     <module>attest-examples</module>
     <module>attest-broker</module>
+    <module>attest-broker/latest</module>
     <module>attest-harness</module>
     <module>attest-cli</module>
     <module>attest-bench</module>

@@ -3,9 +3,12 @@ package dev.attest.faults.log;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.config.AttestConfig;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
 import dev.attest.log.kafka.KafkaLog;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +40,14 @@ final class KafkaFixture extends LogFixture {
         cluster.createTopic(fixture.getInput(0).topic(), PARTITION_COUNT);
         cluster.createTopic(fixture.getOutput(0).topic(), PARTITION_COUNT);
         return fixture;
+    }
+
+    /** Returns options for Kafka 4.4 brokers, which skip the transaction marker of a leaderless partition. */
+    static BrokerOptions createLatestBrokerOptions() {
+        Path libraries = Installation.getBrokerLibraryDirectory()
+                .resolve("../../latest/target/lib")
+                .normalize();
+        return BrokerOptions.createForTests().withClassPath(libraries + "/*");
     }
 
     @Override

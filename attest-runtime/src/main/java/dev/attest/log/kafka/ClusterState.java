@@ -18,6 +18,14 @@ record ClusterState(
         NavigableMap<String, TopicState> topics) {
     static final String TRANSACTION_LOG = "__transaction_state";
 
+    /** The highest {@code metadata.version} of Kafka 4.2. */
+    private static final int LAST_METADATA_VERSION_WITH_ALL_MARKERS = 29;
+
+    /** Returns whether a broker can skip the transaction marker of a leaderless partition. */
+    boolean canSkipMarkers() {
+        return metadataVersions.values().stream().anyMatch(version -> version > LAST_METADATA_VERSION_WITH_ALL_MARKERS);
+    }
+
     /** Returns those of {@code names} that exist. */
     List<TopicState> selectTopics(List<String> names) {
         return names.stream()

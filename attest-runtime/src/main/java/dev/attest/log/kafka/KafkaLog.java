@@ -9,6 +9,7 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.kafka.marker.MarkerGuard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -42,6 +45,9 @@ public final class KafkaLog implements Log {
     private final Map<UUID, CompletableFuture<Void>> fencesInFlight = new ConcurrentHashMap<>();
     private final Set<Client> children = ConcurrentHashMap.newKeySet();
     private boolean isClosed;
+
+    /** Set once a check finds a broker that can skip markers. */
+    private volatile @Nullable MarkerGuard markerGuard;
 
     private KafkaLog(AttestConfig config, Topics topics) {
         this.topics = topics;
@@ -69,7 +75,7 @@ public final class KafkaLog implements Log {
                             topics.getControl().topic(), topics.getHeartbeat().topic(), topics.getChangelog())
                     .map(log::getAppender)
                     .toList();
-            new Provisioner(log.failoverAdmin, config, topics).prepareCluster();
+            log.guardMarkers(new Provisioner(log.failoverAdmin, config, topics).prepareCluster());
             appenders.forEach(Appender::loadMetadata);
             return log;
         } catch (RuntimeException e) {
@@ -97,12 +103,15 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<TransactionWriter> openWriter(UUID sessionId) {
-        List<String> writtenTopics = Stream.concat(Stream.of(topics.getChangelog()), topics.outputs().stream())
-                .toList();
+
         return Futures.translate(
                 "start session " + sessionId,
                 () -> addChild(() -> new KafkaTransactionWriter(children::remove))
-                        .initialise(settings.createWriterSettings(getTransactionalId(sessionId)), writtenTopics));
+                        .initialise(
+                                () -> new TransactionalProducer(
+                                        settings.createWriterSettings(getTransactionalId(sessionId)),
+                                        () -> markerGuard),
+                                listTransactionalTopics()));
     }
 
     @Override
@@ -110,11 +119,8 @@ public final class KafkaLog implements Log {
     public CompletableFuture<Void> fence(UUID sessionId) {
         // The coordinator serves the fences of one session one after another, so concurrent calls share a request.
         return Futures.translate("fence session " + sessionId, () -> {
-            CompletableFuture<Void> fence = fencesInFlight.computeIfAbsent(
-                    sessionId,
-                    unused -> Futures.adapt(failoverAdmin
-                            .fenceProducers(List.of(getTransactionalId(sessionId)))
-                            .all()));
+            CompletableFuture<Void> fence =
+                    fencesInFlight.computeIfAbsent(sessionId, unused -> startFence(getTransactionalId(sessionId)));
             return fence.whenComplete((unused, error) -> fencesInFlight.remove(sessionId, fence));
         });
     }
@@ -155,7 +161,10 @@ public final class KafkaLog implements Log {
                 "check the Kafka cluster",
                 () -> new ClusterInspector(backgroundAdmin)
                         .describeCluster(topics.listAll())
-                        .thenApply(cluster -> new SafetyRules(cluster, topics).findViolations()));
+                        .thenApply(cluster -> {
+                            guardMarkers(cluster);
+                            return new SafetyRules(cluster, topics).findViolations();
+                        }));
     }
 
     @Override
@@ -172,6 +181,37 @@ public final class KafkaLog implements Log {
         failoverAdmin.close(Duration.ZERO);
         // Lets the last offsets reach the consumer group.
         backgroundAdmin.close(Duration.ofMillis(500));
+    }
+
+    private CompletableFuture<Void> startFence(String transactionalId) {
+        MarkerGuard guard = markerGuard;
+        return guard != null
+                ? guard.fence(transactionalId)
+                : Futures.adapt(
+                        failoverAdmin.fenceProducers(List.of(transactionalId)).all());
+    }
+
+    private synchronized void guardMarkers(ClusterState cluster) {
+        if (cluster.canSkipMarkers() && markerGuard == null && !isClosed) {
+            List<TopicPartition> partitions = cluster.selectTopics(listTransactionalTopics()).stream()
+                    .flatMap(topic -> IntStream.range(0, topic.getPartitionCount())
+                            .mapToObj(index -> new TopicPartition(topic.getName(), index)))
+                    .toList();
+            Pattern sessionIds = Pattern.compile(Pattern.quote(topics.applicationId()) + "-[0-9a-f-]{36}");
+            MarkerGuard guard = new MarkerGuard(
+                    failoverAdmin,
+                    settings.createAdminSettings("marker"),
+                    partitions,
+                    sessionIds.asMatchPredicate(),
+                    task -> Futures.createThread("marker", task));
+            children.add(guard::close);
+            markerGuard = guard;
+        }
+    }
+
+    private List<String> listTransactionalTopics() {
+        return Stream.concat(Stream.of(topics.getChangelog()), topics.outputs().stream())
+                .toList();
     }
 
     private Appender getAppender(String topic) {

@@ -2,13 +2,13 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.TransactionWriter;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +26,9 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         this.onClose = onClose;
     }
 
-    CompletableFuture<TransactionWriter> initialise(Map<String, Object> settings, List<String> topics) {
+    CompletableFuture<TransactionWriter> initialise(Supplier<TransactionalProducer> factory, List<String> topics) {
         return submit(() -> {
-            producer = new TransactionalProducer(settings);
+            producer = factory.get();
             producer.initialise(topics);
             return this;
         });

@@ -9,8 +9,6 @@ import org.apache.kafka.common.Node;
 
 /** The settings of Kafka that the guarantees depend on. Absent topics are not checked. */
 final class SafetyRules {
-    /** The highest {@code metadata.version} of Kafka 4.2. Later brokers skip the markers of leaderless partitions. */
-    private static final int LAST_METADATA_VERSION_WITH_ALL_MARKERS = 29;
 
     private final ClusterState cluster;
     private final Topics topics;
@@ -28,13 +26,7 @@ final class SafetyRules {
                     "transaction.version is " + cluster.transactionVersion()
                             + " but must be 2 or more, or a repeated commit request can commit half of the next transaction; run kafka-features upgrade --feature transaction.version=2");
         }
-        if (cluster.metadataVersions().values().stream()
-                .anyMatch(version -> version > LAST_METADATA_VERSION_WITH_ALL_MARKERS)) {
-            violations.add(
-                    "Brokers of Kafka 4.3 or later (highest supported metadata.version by broker: "
-                            + cluster.metadataVersions()
-                            + ") skip the transaction marker of a leaderless partition, which tears committed transactions; use Kafka 4.2");
-        }
+
         listWrittenTopics().forEach(topic -> checkReplication(topic, violations));
         for (TopicState topic :
                 cluster.selectTopics(Stream.concat(Stream.of(topics.getChangelog()), topics.managed().stream())

@@ -1,0 +1,232 @@
+package dev.attest.faults.log;
+
+import static dev.attest.faults.log.LogFixture.createRecord;
+import static dev.attest.harness.cluster.ClusterAdmin.getResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.log.Log;
+import dev.attest.log.TransactionWriter;
+import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Ends transactions while their output partition has no leader and their changelog partition has one. Each case has
+ * its own session and partition number, and all share one outage.
+ */
+class SkippedMarkerIT {
+    private static final List<Integer> HEALTHY = List.of(0, 1);
+    private static final List<Integer> FAILING = List.of(2, 3);
+
+    private static final int COMMITTED = 0;
+    private static final int COMMITTED_THEN_ABORTED = 1;
+    private static final int FENCED = 2;
+    private static final int TIMED_OUT = 3;
+    private static final int PLAIN_PRODUCER = 4;
+
+    private LocalCluster cluster;
+    private Admin admin;
+    private KafkaFixture fixture;
+
+    @ParameterizedTest(name = "brokers skip markers: {0}")
+    @ValueSource(booleans = {true, false})
+    void transactionsStayAtomicAcrossALeaderlessPartition(boolean skipsMarkers, @TempDir Path directory) {
+        BrokerOptions options = (skipsMarkers
+                        ? KafkaFixture.createLatestBrokerOptions()
+                        : BrokerOptions.createForTests())
+                .withProperty("transaction.state.log.num.partitions", "1")
+                .withProperty("transaction.abort.timed.out.transaction.cleanup.interval.ms", "500");
+        try (LocalCluster started = LocalCluster.start(directory, 4, options);
+                KafkaFixture created = new KafkaFixture(started.getBootstrapServers())) {
+            cluster = started;
+            admin = started.getAdmin();
+            fixture = created;
+            createTopics();
+            runCases(skipsMarkers);
+        }
+    }
+
+    private void runCases(boolean skipsMarkers) {
+        fixture.settings.put("producer.transaction.timeout.ms", 600_000);
+        Log log = fixture.openLog();
+        fixture.settings.put("producer.transaction.timeout.ms", 12_000);
+        Log expiringLog = fixture.openLog();
+        PausedCommit committed = new PausedCommit(log, COMMITTED);
+        PausedCommit continued = new PausedCommit(log, COMMITTED_THEN_ABORTED);
+        PausedCommit fenced = new PausedCommit(log, FENCED);
+        KafkaProducer<byte[], byte[]> plain = fixture.createProducer("plain");
+        sendTransaction(plain, "1");
+        PausedCommit timedOut = new PausedCommit(expiringLog, TIMED_OUT);
+        expiringLog.close();
+
+        FAILING.forEach(id -> cluster.getBrokers().get(id).kill());
+        fixture.waitUntil(this::isOutputLeaderless);
+        fixture.waitFor(committed.finish());
+        fixture.waitFor(continued.finish());
+        plain.commitTransaction();
+        continued.start("2");
+        List<CompletableFuture<Void>> fences = List.of(log.fence(committed.sessionId), log.fence(fenced.sessionId));
+        fixture.waitUntil(() -> getState(timedOut.getTransactionalId()) != TransactionState.ONGOING);
+        if (skipsMarkers) {
+            fences.forEach(fixture::waitFor);
+            fixture.waitUntil(() -> getState("plain") == TransactionState.COMPLETE_COMMIT);
+        }
+
+        FAILING.forEach(id -> cluster.getBrokers().get(id).start());
+        cluster.waitForBrokers();
+        continued.waitUntilPaused();
+        sendTransaction(plain, "2");
+        getResult(admin.fenceProducers(List.of("plain")).all());
+        Stream.of(committed, continued, fenced, timedOut)
+                .forEach(commit -> fixture.waitFor(log.fence(commit.sessionId)));
+
+        assertCommitted(log, COMMITTED, List.of("1"), List.of("1"));
+        assertCommitted(log, COMMITTED_THEN_ABORTED, List.of("1"), List.of("1"));
+        assertCommitted(log, FENCED, List.of(), List.of());
+        assertCommitted(log, TIMED_OUT, List.of(), List.of());
+        // Without the guard, the abort of the second transaction also covers the first one's output.
+        assertCommitted(log, PLAIN_PRODUCER, skipsMarkers ? List.of() : List.of("1"), List.of("1"));
+    }
+
+    private void assertCommitted(Log log, int partition, List<String> expectedOutput, List<String> expectedChangelog) {
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(partition)))
+                .as("output %d", partition)
+                .isEqualTo(expectedOutput);
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(partition)))
+                .as("changelog %d", partition)
+                .isEqualTo(expectedChangelog);
+    }
+
+    private void createTopics() {
+        getResult(admin.alterPartitionReassignments(Map.of(
+                        new TopicPartition("__transaction_state", 0),
+                        Optional.of(new NewPartitionReassignment(HEALTHY))))
+                .all());
+        Map<String, String> unlimitedRetention = Map.of("retention.ms", "-1");
+        getResult(admin.createTopics(List.of(
+                        defineTopic(fixture.getInput(0).topic(), HEALTHY),
+                        defineTopic(fixture.getOutput(0).topic(), FAILING),
+                        defineTopic(fixture.topics.getChangelog(), HEALTHY).configs(unlimitedRetention)))
+                .all());
+        fixture.waitUntil(() ->
+                getResult(admin.listPartitionReassignments().reassignments()).isEmpty());
+    }
+
+    private static NewTopic defineTopic(String name, List<Integer> replicas) {
+        return new NewTopic(
+                name,
+                IntStream.rangeClosed(0, PLAIN_PRODUCER)
+                        .boxed()
+                        .collect(Collectors.toMap(index -> index, index -> replicas)));
+    }
+
+    private void sendTransaction(KafkaProducer<byte[], byte[]> producer, String value) {
+        producer.beginTransaction();
+        var unusedOutput = producer.send(createRecord(fixture.getOutput(PLAIN_PRODUCER), value));
+        var unusedChangelog = producer.send(createRecord(fixture.getChangelog(PLAIN_PRODUCER), value));
+        producer.flush();
+    }
+
+    private boolean isOutputLeaderless() {
+        String output = fixture.getOutput(0).topic();
+        return getResult(admin.describeTopics(List.of(output)).allTopicNames()).get(output).partitions().stream()
+                .allMatch(partition ->
+                        partition.leader() == null || partition.leader().isEmpty());
+    }
+
+    private TransactionState getState(String transactionalId) {
+        return getResult(admin.describeTransactions(List.of(transactionalId)).description(transactionalId))
+                .state();
+    }
+
+    /** A session whose commit sends a record to each partition, and then blocks on reading its last record. */
+    private final class PausedCommit {
+        final UUID sessionId = UUID.randomUUID();
+        private final TransactionWriter writer;
+        private final int partition;
+        private CountDownLatch release;
+        private CompletableFuture<long[]> result;
+        private int transactionCount;
+
+        PausedCommit(Log log, int partition) {
+            this.partition = partition;
+            writer = fixture.waitFor(log.openWriter(sessionId));
+            start("1");
+            waitUntilPaused();
+        }
+
+        void start(String value) {
+            CountDownLatch latch = new CountDownLatch(1);
+            release = latch;
+            transactionCount++;
+            result = writer.commit(
+                    List.of(
+                            createRecord(fixture.getOutput(partition), value),
+                            createRecord(fixture.getChangelog(partition), value)),
+                    new AbstractList<>() {
+                        @Override
+                        public ProducerRecord<byte[], byte[]> get(int index) {
+                            try {
+                                latch.await();
+                            } catch (InterruptedException e) {
+                                throw new IllegalStateException(e);
+                            }
+                            return createRecord(fixture.getChangelog(partition), "barrier");
+                        }
+
+                        @Override
+                        public int size() {
+                            return 1;
+                        }
+                    });
+        }
+
+        /** Waits until both records are replicated. */
+        void waitUntilPaused() {
+            TopicPartition output = fixture.getOutput(partition);
+            fixture.waitUntil(() -> getEndOffset(fixture.getChangelog(partition)) >= 3L * transactionCount - 2
+                    && getResult(admin.describeProducers(List.of(output)).partitionResult(output))
+                            .activeProducers()
+                            .stream()
+                            .anyMatch(producer -> producer.producerEpoch() == transactionCount - 1
+                                    && producer.currentTransactionStartOffset().isPresent())
+                    && getEndOffset(output) >= transactionCount);
+        }
+
+        CompletableFuture<long[]> finish() {
+            release.countDown();
+            return result;
+        }
+
+        String getTransactionalId() {
+            return fixture.topics.applicationId() + "-" + sessionId;
+        }
+
+        private long getEndOffset(TopicPartition selected) {
+            return getResult(admin.listOffsets(Map.of(selected, OffsetSpec.latest()))
+                            .partitionResult(selected))
+                    .offset();
+        }
+    }
+}

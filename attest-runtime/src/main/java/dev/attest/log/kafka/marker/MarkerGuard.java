@@ -1,0 +1,113 @@
+package dev.attest.log.kafka.marker;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+
+/**
+ * When a coordinator of Kafka 4.3 or later ends a transaction while one of its partitions has no leader, it writes no
+ * marker there. The records stay undecided until the same producer's next marker, which can have the other outcome.
+ * Three rules make this a delay only:
+ *
+ * <ol>
+ *   <li>A session begins a transaction only after the markers of its previous one are replicated ({@link
+ *       #waitForMarkers}). No marker ever covers two transactions.
+ *   <li>A fence aborts instead of initialising the ID again ({@link AbortingFencer}), so the coordinator keeps the
+ *       outcome of the session's last transaction ({@link TransactionOutcome}).
+ *   <li>Any worker writes a missing marker with that outcome ({@link MarkerRepair}).
+ * </ol>
+ *
+ * <p>Thread-safe.
+ */
+public final class MarkerGuard implements AutoCloseable {
+    /** At epoch 32,767 the coordinator replaces the producer ID and forgets the old one, so a session ends before. */
+    public static final int MAX_TRANSACTIONS_PER_SESSION = 32_000;
+
+    private static final long MAX_POLL_INTERVAL_MS = 100;
+
+    private final Admin admin;
+    private final AbortingFencer fencer;
+    private final ExecutorService executor;
+
+    /**
+     * Starts to repair {@code partitions} in the background.
+     *
+     * @param isSession selects the transactional IDs that follow the rules
+     */
+    public MarkerGuard(
+            Admin admin,
+            Map<String, Object> adminSettings,
+            List<TopicPartition> partitions,
+            Predicate<String> isSession,
+            ThreadFactory threads) {
+        this.admin = admin;
+        ProtocolClient client = new ProtocolClient(admin, adminSettings);
+        fencer = new AbortingFencer(admin, client);
+        executor = Executors.newCachedThreadPool(threads);
+        executor.execute(new MarkerRepair(admin, client, partitions, isSession));
+    }
+
+    /** Completes once the session can never commit again and the coordinator has decided its last transaction. */
+    public CompletableFuture<Void> fence(String transactionalId) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        fencer.fence(transactionalId);
+                    } catch (ExecutionException | InterruptedException | IOException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                executor);
+    }
+
+    /**
+     * Blocks, without a time limit, until the last stable offset of each partition is above {@code offsets}, which
+     * has one offset of the transaction for each partition that it wrote.
+     */
+    public void waitForMarkers(Map<TopicPartition, Long> offsets) throws ExecutionException, InterruptedException {
+        Set<TopicPartition> undecided = new HashSet<>(offsets.keySet());
+        for (long delayMs = 0; !undecided.isEmpty(); delayMs = Math.min(2 * delayMs + 1, MAX_POLL_INTERVAL_MS)) {
+            Thread.sleep(delayMs);
+            try {
+                admin.listOffsets(
+                                undecided.stream()
+                                        .collect(Collectors.toMap(Function.identity(), unused -> OffsetSpec.latest())),
+                                new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                        .all()
+                        .get()
+                        .forEach((partition, stable) -> {
+                            if (stable.offset() > Objects.requireNonNull(offsets.get(partition))) {
+                                undecided.remove(partition);
+                            }
+                        });
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof RetriableException)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}

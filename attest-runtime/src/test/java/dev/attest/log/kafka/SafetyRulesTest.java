@@ -1,0 +1,47 @@
+package dev.attest.log.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.log.Topics;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules that a cluster on one machine cannot show. {@code UnsafeClusterIT} tests the others on real brokers. */
+class SafetyRulesTest {
+    private static final Topics TOPICS = new Topics("app", List.of("in"), List.of("out"), List.of());
+
+    @ParameterizedTest
+    @CsvSource({"a, b, 9223372036854775807, 0", "a, a, 9223372036854775807, 1", ", , 9223372036854775807, 1", ", , 1, 0"
+    })
+    void warnsOfReplicasThatCanLosePowerTogether(
+            String firstRack, String secondRack, String flushMessages, int expectedCount) {
+        List<Node> brokers = List.of(new Node(0, "first", 1, firstRack), new Node(1, "second", 1, secondRack));
+        NavigableMap<String, TopicState> states = new TreeMap<>();
+        states.put(
+                "out",
+                new TopicState(
+                        new TopicDescription(
+                                "out", false, List.of(new TopicPartitionInfo(0, brokers.get(0), brokers, brokers))),
+                        Map.of(
+                                "flush.messages",
+                                flushMessages,
+                                "min.insync.replicas",
+                                "2",
+                                "unclean.leader.election.enable",
+                                "false",
+                                "message.timestamp.type",
+                                "LogAppendTime")));
+        SafetyRules rules = new SafetyRules(new ClusterState(brokers, 2, new TreeMap<>(), states), TOPICS);
+        assertThat(rules.findViolations()).isEmpty();
+        assertThat(rules.findWarnings())
+                .hasSize(expectedCount)
+                .allMatch(warning -> warning.contains("flush.messages=1"));
+    }
+}
