@@ -25,7 +25,7 @@ public record CommitChain(@Nullable CommitHeader parent, long nextOffset, UUID s
                 claimOffset,
                 progress,
                 parent == null ? getNextPosition() : parent.rebuildStart(),
-                false,
+                0,
                 List.of());
     }
 }

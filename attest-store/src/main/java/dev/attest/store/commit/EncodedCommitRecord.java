@@ -28,16 +28,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EncodedCommitRecord implements CommitRecord {
     public static final int FORMAT_VERSION = 1;
+
+    /** The record discards all earlier state, as the first one of an export does. */
+    public static final int RESET_FLAG = 1;
+
+    /** The state is incomplete until a later record, as in all but the last one of an export. */
+    public static final int CONTINUED_FLAG = 2;
+
     private static final int MAX_PART_HEADER_BYTES = 11;
     private static final int HASH_BYTES = 16;
-    private static final int RESET_FLAG = 1;
+
     private static final Hasher128 HASHER = Hashing.xxh3_128(FORMAT_VERSION);
 
     private final byte[] array;
     private final int start;
     private final int end;
     private final CommitHeader header;
-    private final boolean isReset;
+    private final int flags;
     private final List<TableSection> sections = new ArrayList<>(2);
 
     private EncodedCommitRecord(byte[] array, int start, int end, CommitHash hash) {
@@ -46,7 +53,7 @@ public final class EncodedCommitRecord implements CommitRecord {
         this.end = end;
         ByteReader input = new ByteReader(array, start, end - HASH_BYTES);
         header = HeaderCodec.readHeader(input, hash);
-        isReset = input.readVarIntAtMost(RESET_FLAG) == RESET_FLAG;
+        flags = input.readVarIntAtMost(RESET_FLAG | CONTINUED_FLAG);
         for (int count = input.readCount(); count > 0; count--) {
             StoreDefinition definition = HeaderCodec.readDefinition(input);
             int sectionStart = input.skip(input.readVarInt());
@@ -62,7 +69,7 @@ public final class EncodedCommitRecord implements CommitRecord {
             long claimOffset,
             InputProgress progress,
             RebuildStart rebuildStart,
-            boolean isReset,
+            int flags,
             List<TableSection> sections) {
         int capacity = 160;
         for (TableSection section : sections) {
@@ -79,7 +86,7 @@ public final class EncodedCommitRecord implements CommitRecord {
                         claimOffset,
                         progress,
                         rebuildStart));
-        body.writeByte(isReset ? RESET_FLAG : 0);
+        body.writeByte(flags);
         body.writeVarLong(sections.size());
         for (TableSection section : sections) {
             HeaderCodec.writeDefinition(body, section.definition());
@@ -107,9 +114,12 @@ public final class EncodedCommitRecord implements CommitRecord {
         return header;
     }
 
-    /** Returns whether the record discards all earlier state, as the first record of an export does. */
     public boolean isReset() {
-        return isReset;
+        return (flags & RESET_FLAG) != 0;
+    }
+
+    public boolean isContinued() {
+        return (flags & CONTINUED_FLAG) != 0;
     }
 
     public List<TableSection> getSections() {

@@ -46,8 +46,8 @@ final class EvidenceCheck {
                     "%d files hold commit %d with hash %s"
                             .formatted(
                                     manifest.listFiles().size(),
-                                    manifest.commit().header().sequence(),
-                                    manifest.commit().header().hash()));
+                                    manifest.getCommit().header().sequence(),
+                                    manifest.getCommit().header().hash()));
         } catch (CorruptionException e) {
             return new Evidence(Evidence.Kind.DAMAGED, String.valueOf(e.getMessage()));
         } catch (UnsupportedFormatException e) {

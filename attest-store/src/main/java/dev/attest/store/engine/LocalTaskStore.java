@@ -91,7 +91,7 @@ final class LocalTaskStore implements TaskStore {
         if (record.isReset() && state.getLastCommit() != null) {
             wipe();
         }
-        runOrFail(() -> state.apply(record, committed.offset(), buffer));
+        runOrFail(() -> state.apply(record, committed.offset(), record.getSections(), buffer));
         maintenance.policy.recordCommit(record.getByteCount(), state.getMemtableBytes());
     }
 

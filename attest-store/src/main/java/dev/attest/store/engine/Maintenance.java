@@ -1,6 +1,5 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.CommitPoint;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteWriter;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Maintenance {
     /** The stores as of the commit that the files hold. */
-    private record Checkpoint(CommitPoint commit, long baseSequence, List<TaskState.Store> stores) {}
+    private record Checkpoint(AppliedRange range, List<TaskState.Store> stores) {}
 
     /** {@code inputFiles} are all files that the job can read. */
     private record RunningJob(BackgroundJob job, List<TableJob> tableJobs, Set<FileReference> inputFiles) {}
@@ -107,8 +106,7 @@ final class Maintenance {
         if (flushed == null) {
             return;
         }
-        boolean isComplete = flushed.baseSequence()
-                <= flushed.commit().header().rebuildStart().sequence();
+        boolean isComplete = flushed.range().isComplete();
         for (int count = flushed.stores().size(); count > 0; count--) {
             nextMergeIndex = (nextMergeIndex + 1) % flushed.stores().size();
             TableJob tableJob = flushed.stores().get(nextMergeIndex).table().prepareMerge(isComplete);
@@ -159,8 +157,7 @@ final class Maintenance {
     }
 
     private Checkpoint captureCheckpoint() {
-        return new Checkpoint(
-                Objects.requireNonNull(state.getLastCommit()), state.getBaseSequence(), List.copyOf(state.getStores()));
+        return new Checkpoint(Objects.requireNonNull(state.getRange()), List.copyOf(state.getStores()));
     }
 
     private Manifest describeFiles(Checkpoint checkpoint) {
@@ -175,6 +172,6 @@ final class Maintenance {
                             .toList(),
                     section.toByteArray()));
         }
-        return new Manifest(identity, checkpoint.baseSequence(), checkpoint.commit(), tables);
+        return new Manifest(identity, checkpoint.range(), tables);
     }
 }

@@ -15,17 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The evidence of one task: these files are the state at {@code commit}.
+ * The evidence of one task: these files are the state at the last commit of {@code range}.
  *
  * <pre>
  * magic (4), format version (4), cluster ID, changelog topic ID (16), partition, base sequence number,
- * commit hash (16), commit header, changelog offset, table count,
+ * export flag (1), commit hash (16), commit header, changelog offset, table count,
  * each (store definition, file count, file references, length, section), XXH3-64 of the preceding bytes (8)
  * </pre>
  *
- * @param baseSequence the first applied commit
  */
-record Manifest(TaskIdentity identity, long baseSequence, CommitPoint commit, List<TableEntry> tables) {
+record Manifest(TaskIdentity identity, AppliedRange range, List<TableEntry> tables) {
     static final String FILE_NAME = "MANIFEST";
     private static final int MAGIC = 0x4E414D41;
     private static final int FORMAT_VERSION = 1;
@@ -40,7 +39,9 @@ record Manifest(TaskIdentity identity, long baseSequence, CommitPoint commit, Li
         output.writeString(identity.clusterId());
         output.writeUuid(identity.changelogTopicId());
         output.writeVarLong(identity.partition());
-        output.writeVarLong(baseSequence);
+        output.writeVarLong(range.baseSequence());
+        output.writeByte(range.isInsideExport() ? 1 : 0);
+        CommitPoint commit = range.lastCommit();
         HeaderCodec.writeHash(output, commit.header().hash());
         HeaderCodec.writeHeader(output, commit.header());
         output.writeVarLong(commit.offset());
@@ -75,6 +76,7 @@ record Manifest(TaskIdentity identity, long baseSequence, CommitPoint commit, Li
         }
         TaskIdentity identity = new TaskIdentity(input.readString(), input.readUuid(), input.readVarInt());
         long baseSequence = input.readVarLong();
+        boolean isInsideExport = input.readVarIntAtMost(1) == 1;
         CommitPoint commit =
                 new CommitPoint(HeaderCodec.readHeader(input, HeaderCodec.readHash(input)), input.readVarLong());
         List<TableEntry> tables = new ArrayList<>();
@@ -87,11 +89,11 @@ record Manifest(TaskIdentity identity, long baseSequence, CommitPoint commit, Li
             tables.add(new TableEntry(definition, files, input.readSizedBytes()));
         }
         input.requireEnd();
-        return new Manifest(identity, baseSequence, commit, tables);
+        return new Manifest(identity, new AppliedRange(baseSequence, commit, isInsideExport), tables);
     }
 
-    boolean isComplete() {
-        return baseSequence <= commit.header().rebuildStart().sequence();
+    CommitPoint getCommit() {
+        return range.lastCommit();
     }
 
     List<FileReference> listFiles() {

@@ -40,7 +40,7 @@ final class ManifestPublisher {
 
     @Nullable
     CommitPoint getDurableCommit() {
-        return durable == null ? null : durable.commit();
+        return durable == null ? null : durable.getCommit();
     }
 
     void setDurableManifest(Manifest manifest) {

@@ -19,7 +19,8 @@ final class StateExporter {
     private final RebuildStart rebuildStart;
     private final Consumer<CommitRecord> records;
     private @Nullable CommitHeader parent;
-    private boolean isFirst = true;
+    private int resetFlag = EncodedCommitRecord.RESET_FLAG;
+    private List<TableSection> pendingSections = List.of();
 
     private StateExporter(CommitChain chain, InputProgress progress, Consumer<CommitRecord> records) {
         this.chain = chain;
@@ -47,19 +48,30 @@ final class StateExporter {
             store.table()
                     .exportSections(
                             targetBytes,
-                            section -> exporter.emitRecord(
-                                    List.of(new TableSection(store.definition(), section, 0, section.length))));
+                            section -> exporter.addSection(
+                                    new TableSection(store.definition(), section, 0, section.length)));
         }
-        if (exporter.isFirst) {
-            exporter.emitRecord(List.of());
-        }
+        exporter.emitRecord(0);
     }
 
-    private void emitRecord(List<TableSection> sections) {
+    private void addSection(TableSection section) {
+        if (!pendingSections.isEmpty()) {
+            emitRecord(EncodedCommitRecord.CONTINUED_FLAG);
+        }
+        pendingSections = List.of(section);
+    }
+
+    private void emitRecord(int flags) {
         CommitRecord record = EncodedCommitRecord.encode(
-                parent, chain.sessionId(), chain.claimOffset(), progress, rebuildStart, isFirst, sections);
+                parent,
+                chain.sessionId(),
+                chain.claimOffset(),
+                progress,
+                rebuildStart,
+                resetFlag | flags,
+                pendingSections);
         parent = record.getHeader();
-        isFirst = false;
+        resetFlag = 0;
         records.accept(record);
     }
 }

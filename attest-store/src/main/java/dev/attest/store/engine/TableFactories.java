@@ -30,6 +30,13 @@ final class TableFactories implements AutoCloseable {
         cacheMemory = memory.caches().openAccount();
     }
 
+    /** Returns factories with a small memory budget of their own. */
+    static TableFactories createForTool(FileSystem fileSystem) {
+        StoreOptions options = StoreOptions.forMemoryBudget(64 << 20);
+        return new TableFactories(
+                fileSystem, options, SharedMemory.divideBudget(options.memoryBudgetBytes()), 0x9E3779B97F4A7C15L);
+    }
+
     Table createTable(StoreDefinition definition) {
         return getFactory(definition).createTable(createContext(definition));
     }

@@ -1,7 +1,6 @@
 package dev.attest.store.engine;
 
 import dev.attest.store.Evidence;
-import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
 import dev.attest.store.io.BlockFile;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads task directories without locking or changing them. Meant for the disk of a stopped worker. */
 public final class TaskInspector {
-    private static final long MEMORY_BUDGET_BYTES = 64 << 20;
 
     private final FileSystem fileSystem;
     private final Path applicationDirectory;
@@ -51,11 +49,7 @@ public final class TaskInspector {
         TaskDirectory directory = new TaskDirectory(fileSystem, applicationDirectory, partition);
         List<BlockFile> files = new ArrayList<>();
         AtomicReference<TaskReport.@Nullable Content> content = new AtomicReference<>();
-        try (TaskState state = new TaskState(new TableFactories(
-                fileSystem,
-                StoreOptions.forMemoryBudget(MEMORY_BUDGET_BYTES),
-                SharedMemory.divideBudget(MEMORY_BUDGET_BYTES),
-                0))) {
+        try (TaskState state = new TaskState(TableFactories.createForTool(fileSystem))) {
             Evidence evidence = EvidenceCheck.checkDirectory(directory, expectedIdentity, manifest -> {
                 state.loadManifest(manifest, reference -> {
                     BlockFile file = directory.openFile(reference);
@@ -65,14 +59,14 @@ public final class TaskInspector {
                 if (isDeep) {
                     files.forEach(
                             file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
-                    if (manifest.isComplete()) {
+                    if (manifest.range().isComplete()) {
                         state.getStores().forEach(store -> store.table().verifyContent());
                     }
                 }
                 content.set(new TaskReport.Content(
                         manifest.identity(),
-                        manifest.commit(),
-                        manifest.isComplete(),
+                        manifest.getCommit(),
+                        manifest.range().isComplete(),
                         state.getStores().stream()
                                 .map(TaskInspector::describeStore)
                                 .toList()));

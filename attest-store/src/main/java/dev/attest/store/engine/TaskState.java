@@ -41,8 +41,7 @@ final class TaskState implements StateReader, AutoCloseable {
 
     private final TableFactories factories;
     private final Map<String, Store> stores = new LinkedHashMap<>();
-    private @Nullable CommitPoint lastCommit;
-    private long baseSequence;
+    private @Nullable AppliedRange range;
 
     TaskState(TableFactories factories) {
         this.factories = factories;
@@ -55,22 +54,21 @@ final class TaskState implements StateReader, AutoCloseable {
                     entry, entry.files().stream().map(fileOpener).toList());
             stores.put(entry.definition().name(), new Store(entry.definition(), table));
         }
-        lastCommit = manifest.commit();
-        baseSequence = manifest.baseSequence();
+        range = manifest.range();
     }
 
     @Nullable
     CommitPoint getLastCommit() {
-        return lastCommit;
+        return range == null ? null : range.lastCommit();
     }
 
-    long getBaseSequence() {
-        return baseSequence;
+    @Nullable
+    AppliedRange getRange() {
+        return range;
     }
 
     boolean isComplete() {
-        return lastCommit == null
-                || baseSequence <= lastCommit.header().rebuildStart().sequence();
+        return range == null || range.isComplete();
     }
 
     Collection<Store> getStores() {
@@ -88,6 +86,7 @@ final class TaskState implements StateReader, AutoCloseable {
     }
 
     void requireChild(CommitHeader header) {
+        CommitPoint lastCommit = getLastCommit();
         if (lastCommit != null
                 && (header.sequence() != lastCommit.header().sequence() + 1
                         || !header.parentHash().equals(lastCommit.header().hash()))) {
@@ -97,21 +96,21 @@ final class TaskState implements StateReader, AutoCloseable {
         }
     }
 
-    /** {@code sealer} is the buffer whose sealed layer {@code record} is, if any. */
-    void apply(EncodedCommitRecord record, long offset, @Nullable TaskWriteBuffer sealer) {
+    /** Applies {@code sections} of {@code record}. {@code sealer} is the buffer that sealed it, if any. */
+    void apply(EncodedCommitRecord record, long offset, List<TableSection> sections, @Nullable TaskWriteBuffer sealer) {
         CommitHeader header = record.getHeader();
         TableCommit commit =
                 new TableCommit(header.sequence(), offset, header.progress().streamTimeMs());
-        for (TableSection section : record.getSections()) {
+        for (TableSection section : sections) {
             StoreDefinition definition = section.definition();
             Table table = sealer != null ? sealer.getTable(definition.name()) : getOrCreateTable(definition);
             stores.put(definition.name(), new Store(definition, table));
             table.apply(commit, definition, section.openReader(), sealer != null);
         }
-        if (lastCommit == null) {
-            baseSequence = header.sequence();
-        }
-        lastCommit = new CommitPoint(header, offset);
+        range = new AppliedRange(
+                range == null ? header.sequence() : range.baseSequence(),
+                new CommitPoint(header, offset),
+                record.isContinued());
     }
 
     long getMemtableBytes() {

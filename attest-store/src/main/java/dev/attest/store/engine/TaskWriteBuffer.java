@@ -136,13 +136,7 @@ final class TaskWriteBuffer implements WriteBuffer {
                     : new RebuildStart(rebuildStart.sequence(), Math.max(rebuildStart.offset(), previous.offset()));
         }
         EncodedCommitRecord record = EncodedCommitRecord.encode(
-                parent == null ? null : parent.header(),
-                sessionId,
-                claimOffset,
-                progress,
-                rebuildStart,
-                false,
-                sections);
+                parent == null ? null : parent.header(), sessionId, claimOffset, progress, rebuildStart, 0, sections);
         previousNewBytes = record.getByteCount() - sweptBytes;
         sealedHash = record.getHeader().hash();
         return record;

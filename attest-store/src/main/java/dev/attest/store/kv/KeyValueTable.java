@@ -64,6 +64,19 @@ public final class KeyValueTable implements Table {
         };
     }
 
+    /** Returns the start of the last complete sweep, from the section of commit {@code sequence}. */
+    public static RebuildStart readRebuildStart(ByteReader section, long sequence) {
+        return SweepState.readFrom(section, sequence).getRebuildStart();
+    }
+
+    /** Compares replayed entries with the committed digest, once. */
+    public void verifyRebuild() {
+        if (!isVerified) {
+            verifyEntries(committed.openCursor(Bytes.EMPTY, cell -> cell.committed), state);
+            isVerified = true;
+        }
+    }
+
     public KeyValueBuffer getBuffer() {
         return getLayers();
     }
@@ -119,10 +132,7 @@ public final class KeyValueTable implements Table {
 
     @Override
     public void openBuffer(StoreDefinition definition) {
-        if (!isVerified) {
-            verifyEntries(committed.openCursor(Bytes.EMPTY, cell -> cell.committed), state);
-            isVerified = true;
-        }
+        verifyRebuild();
         layers = new UncommittedLayers(committed);
     }
 

@@ -1,0 +1,73 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.KeyValueReader;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.WindowedSetReader;
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.TableSection;
+import dev.attest.store.io.LocalFileSystem;
+import dev.attest.store.kv.KeyValueTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays only the key-value stores of a changelog partition, on the heap, for tools that have no state directory.
+ * Windowed sets read as empty.
+ */
+public final class KeyValueReplay implements StateReader {
+    private TaskState state = createState();
+
+    /** Returns an offset from which a replay up to {@code lastCommit} or later yields all key-value entries. */
+    public static long findStartOffset(CommitRecord lastCommit) {
+        CommitHeader header = lastCommit.getHeader();
+        long sweepOffset = selectSections(lastCommit).stream()
+                .mapToLong(section -> KeyValueTable.readRebuildStart(section.openReader(), header.sequence())
+                        .offset())
+                .min()
+                .orElse(0);
+        return Math.max(sweepOffset, header.rebuildStart().offset());
+    }
+
+    /** Applies the child of the last applied commit; the first call accepts any commit. */
+    public void apply(CommittedRecord committed) {
+        EncodedCommitRecord record = (EncodedCommitRecord) committed.record();
+        state.requireChild(record.getHeader());
+        if (record.isReset()) {
+            state = createState();
+        }
+        state.apply(record, committed.offset(), selectSections(record), null);
+    }
+
+    public @Nullable CommitPoint getLastCommit() {
+        return state.getLastCommit();
+    }
+
+    /** @throws CorruptionException unless the replayed entries match the digest of the last applied commit */
+    @Override
+    public KeyValueReader getKeyValueStore(String name) {
+        state.getStores().forEach(store -> ((KeyValueTable) store.table()).verifyRebuild());
+        return state.getKeyValueStore(name);
+    }
+
+    @Override
+    public WindowedSetReader getWindowedSet(String name) {
+        return state.getWindowedSet(name);
+    }
+
+    private static List<TableSection> selectSections(CommitRecord record) {
+        return ((EncodedCommitRecord) record)
+                .getSections().stream()
+                        .filter(section -> section.definition().kind() == StoreDefinition.Kind.KEY_VALUE)
+                        .toList();
+    }
+
+    private static TaskState createState() {
+        return new TaskState(TableFactories.createForTool(new LocalFileSystem()));
+    }
+}
