@@ -2,6 +2,7 @@ package dev.attest.cli;
 
 import dev.attest.cli.cluster.ClusterCommand;
 import dev.attest.cli.cluster.DemoCommand;
+import dev.attest.cli.importer.ImportCommand;
 import dev.attest.cli.state.ResetCommand;
 import dev.attest.cli.status.StatusCommand;
 import dev.attest.cli.traffic.CheckCommand;
@@ -83,6 +84,7 @@ public final class Main {
                 PaymentsCommand.class,
                 StatusCommand.class,
                 ResetCommand.class,
+                ImportCommand.class,
                 LoadCommand.class,
                 CheckCommand.class,
                 BenchCommand.class);

@@ -1,0 +1,124 @@
+package dev.attest.cli.importer;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV with a header line. The separator is the one under which that line has a merchant_id column. */
+final class CsvRowReader implements RowReader {
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    private static final int MAX_FIELD_LENGTH = 1 << 20;
+
+    private final Path file;
+    private final Map<Field, Integer> columns = new EnumMap<>(Field.class);
+    private @Nullable CsvReader<CsvRecord> reader;
+    private Iterator<CsvRecord> records = Collections.emptyIterator();
+    private int columnCount;
+    private long lineNumber = 1;
+
+    CsvRowReader(Path file) {
+        this.file = file;
+    }
+
+    @Override
+    public boolean readRow(Map<Field, String> row) throws IOException, InvalidRowException {
+        if (columns.isEmpty()) {
+            readHeader();
+        }
+        List<String> values = readValues();
+        if (values.isEmpty()) {
+            return false;
+        }
+        if (values.size() != columnCount) {
+            throw new InvalidRowException("the row has " + values.size() + " fields; the header has " + columnCount);
+        }
+        for (Map.Entry<Field, Integer> column : columns.entrySet()) {
+            String value = values.get(column.getValue());
+            if (value.indexOf('\uFFFD') >= 0) {
+                throw new InvalidRowException(column.getKey() + " is not valid UTF-8; save the file as UTF-8");
+            }
+            if (!value.isEmpty()) {
+                row.put(column.getKey(), value);
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public long getLineNumber() {
+        return lineNumber;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (reader != null) {
+            reader.close();
+        }
+    }
+
+    private void readHeader() throws IOException, InvalidRowException {
+        for (char separator : SEPARATORS) {
+            close();
+            reader = CsvReader.builder()
+                    .fieldSeparator(separator)
+                    .detectBomHeader(true)
+                    .allowExtraFields(true)
+                    .allowMissingFields(true)
+                    .maxBufferSize(MAX_FIELD_LENGTH)
+                    .ofCsvRecord(file);
+            records = reader.iterator();
+            List<String> names;
+            try {
+                names = readValues();
+            } catch (InvalidRowException e) {
+                // Quoted names are a syntax error under the wrong separator.
+                continue;
+            }
+            if (names.stream().anyMatch(name -> Field.findByName(name) == Field.MERCHANT_ID)) {
+                mapColumns(names);
+                return;
+            }
+        }
+        lineNumber = 1;
+        throw new InvalidRowException("expected a header line with a " + Field.MERCHANT_ID + " column");
+    }
+
+    private void mapColumns(List<String> names) throws InvalidRowException {
+        columnCount = names.size();
+        for (int index = 0; index < columnCount; index++) {
+            Field field = Field.findByName(names.get(index));
+            if (field != null && columns.put(field, index) != null) {
+                throw new InvalidRowException("column " + field + " is repeated");
+            }
+        }
+    }
+
+    /** Returns the next row that is not blank, or an empty list at the end. */
+    private List<String> readValues() throws InvalidRowException {
+        try {
+            while (records.hasNext()) {
+                CsvRecord record = records.next();
+                lineNumber = record.getStartingLineNumber();
+                for (String value : record.getFields()) {
+                    if (!value.isBlank()) {
+                        return record.getFields();
+                    }
+                }
+            }
+            return List.of();
+        } catch (CsvParseException e) {
+            lineNumber++;
+            throw new InvalidRowException("not valid CSV: "
+                    + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.attest.cli.importer;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.payments.ImportBatch;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Sends or only validates the rows of one file. */
+final class FileImport {
+    private static final long CHECKPOINT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final int ROWS_PER_CLOCK_READ = 1024;
+    private static final int MAX_REPORTED_ERRORS = 20;
+
+    private final Path file;
+    private final PrintWriter output;
+    private final Map<Field, String> row = new EnumMap<>(Field.class);
+
+    FileImport(Path file, PrintWriter output) {
+        this.file = file;
+        this.output = output;
+    }
+
+    /**
+     * Sends the rows after {@code resumePoint}, and returns once Kafka has confirmed them.
+     *
+     * @throws ConfigurationException at the first invalid row, after the earlier rows are confirmed
+     */
+    void sendRows(BatchSender sender, ResumePoint resumePoint) throws IOException {
+        RowDecoder decoder = new RowDecoder(sender);
+        long skippedCount = resumePoint.readRowCount();
+        if (skippedCount > 0) {
+            output.printf(Locale.ROOT, "%s: resuming after row %,d%n", file, skippedCount);
+        }
+        resumePoint.writeRowCount(skippedCount);
+        long rowCount = 0;
+        long checkpointNs = System.nanoTime() + CHECKPOINT_INTERVAL_NS;
+        try (RowReader reader = RowReader.open(file)) {
+            try {
+                while (readRow(reader)) {
+                    if (++rowCount <= skippedCount) {
+                        continue;
+                    }
+                    decoder.decodeRow(row);
+                    if (rowCount % ROWS_PER_CLOCK_READ == 0 && System.nanoTime() >= checkpointNs) {
+                        sender.flushBatches();
+                        resumePoint.writeRowCount(rowCount);
+                        output.printf(Locale.ROOT, "%s: %,d rows sent%n", file, rowCount);
+                        checkpointNs = System.nanoTime() + CHECKPOINT_INTERVAL_NS;
+                    }
+                }
+            } catch (InvalidRowException e) {
+                sender.flushBatches();
+                throw new ConfigurationException(describeError(reader, e)
+                        + "\nThe rows before this line were sent. Importing them again changes nothing.");
+            }
+        }
+        sender.flushBatches();
+        resumePoint.writeRowCount(rowCount);
+        output.println(file + ": sent " + decoder.describeCounts());
+    }
+
+    /** Checks every row without Kafka, and throws a {@link ConfigurationException} that lists the first errors. */
+    void validateRows() throws IOException {
+        RowDecoder decoder = new RowDecoder((merchant, partition) -> new ImportBatch());
+        List<String> errors = new ArrayList<>();
+        try (RowReader reader = RowReader.open(file)) {
+            try {
+                while (errors.size() < MAX_REPORTED_ERRORS && readRow(reader)) {
+                    try {
+                        decoder.decodeRow(row);
+                    } catch (InvalidRowException e) {
+                        errors.add(describeError(reader, e));
+                    }
+                }
+            } catch (InvalidRowException e) {
+                errors.add(describeError(reader, e));
+            }
+        }
+        if (!errors.isEmpty()) {
+            throw new ConfigurationException(String.join("\n", errors));
+        }
+        output.println(file + ": valid, with " + decoder.describeCounts());
+    }
+
+    private boolean readRow(RowReader reader) throws IOException, InvalidRowException {
+        row.clear();
+        return reader.readRow(row);
+    }
+
+    private String describeError(RowReader reader, InvalidRowException error) {
+        return file + ", line " + reader.getLineNumber() + ": " + error.getMessage();
+    }
+}

@@ -1,0 +1,128 @@
+package dev.attest.cli.importer;
+
+import dev.attest.payments.Identifiers;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Payments;
+import dev.attest.payments.Total;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Validates a row, and adds it to the batch of its partition. */
+final class RowDecoder {
+    /** Selects the batch for a valid row. */
+    interface Router {
+        /** {@code partition} is the row's own, or null if it has none. */
+        ImportBatch selectBatch(byte[] merchant, @Nullable Long partition) throws InvalidRowException;
+    }
+
+    /** March 1973. A smaller value is a count of seconds, and its ID would be dropped as expired. */
+    private static final long MIN_TIMESTAMP_MS = 100_000_000_000L;
+
+    private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
+    private static final int MAX_QUOTED_LENGTH = 80;
+
+    private final Router router;
+    private final long maxTimestampMs = System.currentTimeMillis() + MAX_CLOCK_SKEW_MS;
+    private long idCount;
+    private long totalCount;
+
+    RowDecoder(Router router) {
+        this.router = router;
+    }
+
+    void decodeRow(Map<Field, String> row) throws InvalidRowException {
+        byte[] merchant = decodeId(row, Field.MERCHANT_ID);
+        Long partition = row.containsKey(Field.PARTITION) ? decodeInteger(row, Field.PARTITION, 0) : null;
+        if (row.containsKey(Field.PAYMENT_ID) == row.containsKey(Field.TOTAL_MINOR)) {
+            throw new InvalidRowException("expected exactly one of " + Field.PAYMENT_ID + " and " + Field.TOTAL_MINOR);
+        }
+        if (row.containsKey(Field.PAYMENT_ID)) {
+            byte[] paymentId = decodeId(row, Field.PAYMENT_ID);
+            long stampMs = decodeStampMs(row);
+            router.selectBatch(merchant, partition).addId(merchant, paymentId, stampMs);
+            idCount++;
+        } else {
+            byte[] currency =
+                    Identifiers.encodeCurrency(getValue(row, Field.CURRENCY).strip());
+            if (currency == null) {
+                throw createError(row, Field.CURRENCY, "three ASCII letters");
+            }
+            Total total = new Total(
+                    decodeInteger(row, Field.TOTAL_MINOR, Long.MIN_VALUE), decodeInteger(row, Field.PAYMENT_COUNT, 0));
+            router.selectBatch(merchant, partition).addTotal(merchant, currency, total);
+            totalCount++;
+        }
+    }
+
+    String describeCounts() {
+        return String.format(Locale.ROOT, "%,d payment IDs and %,d totals", idCount, totalCount);
+    }
+
+    private long decodeStampMs(Map<Field, String> row) throws InvalidRowException {
+        if (row.containsKey(Field.TIMESTAMP) == row.containsKey(Field.TIMESTAMP_MS)) {
+            throw new InvalidRowException("expected exactly one of " + Field.TIMESTAMP + " and " + Field.TIMESTAMP_MS);
+        }
+        Field field = row.containsKey(Field.TIMESTAMP) ? Field.TIMESTAMP : Field.TIMESTAMP_MS;
+        long stampMs = field == Field.TIMESTAMP ? decodeDateTime(row) : decodeInteger(row, field, 0);
+        if (stampMs < MIN_TIMESTAMP_MS || stampMs > maxTimestampMs) {
+            throw createError(
+                    row,
+                    field,
+                    (field == Field.TIMESTAMP ? "a time" : "milliseconds since 1970,")
+                            + " between 1973 and one hour from now");
+        }
+        return stampMs;
+    }
+
+    private static long decodeDateTime(Map<Field, String> row) throws InvalidRowException {
+        try {
+            return OffsetDateTime.parse(getValue(row, Field.TIMESTAMP).strip().replace(' ', 'T'))
+                    .toInstant()
+                    .toEpochMilli();
+        } catch (DateTimeException | ArithmeticException e) {
+            throw createError(
+                    row,
+                    Field.TIMESTAMP,
+                    "ISO 8601 with an offset, such as 2027-01-31T09:30:00Z, or a " + Field.TIMESTAMP_MS + " field");
+        }
+    }
+
+    private static byte[] decodeId(Map<Field, String> row, Field field) throws InvalidRowException {
+        byte[] id = Identifiers.encodeId(getValue(row, field));
+        if (id == null) {
+            throw createError(row, field, "1 to " + Payments.MAX_ID_BYTES + " bytes of UTF-8");
+        }
+        return id;
+    }
+
+    private static long decodeInteger(Map<Field, String> row, Field field, long minimum) throws InvalidRowException {
+        long value;
+        try {
+            value = Long.parseLong(getValue(row, field).strip());
+        } catch (NumberFormatException e) {
+            throw createError(row, field, "a 64-bit integer without separators or decimals");
+        }
+        if (value < minimum) {
+            throw createError(row, field, minimum + " or more");
+        }
+        return value;
+    }
+
+    private static String getValue(Map<Field, String> row, Field field) throws InvalidRowException {
+        String value = row.get(field);
+        if (value == null) {
+            throw new InvalidRowException(field + " is missing");
+        }
+        return value;
+    }
+
+    static InvalidRowException createError(Map<Field, String> row, Field field, String expected) {
+        String value = String.valueOf(row.get(field));
+        String quoted = value.length() > MAX_QUOTED_LENGTH ? value.substring(0, MAX_QUOTED_LENGTH) + "..." : value;
+        return new InvalidRowException(
+                field + " is \"" + quoted.replaceAll("\\p{Cntrl}", "?") + "\"; expected " + expected);
+    }
+}

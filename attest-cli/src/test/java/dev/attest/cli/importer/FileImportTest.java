@@ -1,0 +1,149 @@
+package dev.attest.cli.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Total;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FileImportTest {
+    private static final String JSON = """
+            {"merchant_id":"é,1","payment_id":"a","timestamp_ms":1700000000000,"note":{"x":[1.5]}}
+            {"merchant_id":"é,1","payment_id":42,"timestamp":"2023-11-14 23:13:21+01:00","currency":null}
+
+            {"merchant_id":"é,1","currency":"eur","total_minor":-5,"payment_count":"2"}
+            """;
+    private static final String CSV = """
+            "merchant_id"@Payment ID@timestamp_ms@currency@total_minor@payment_count
+            "é,1"@a@1700000000000@@@
+            @@@@@
+            "é,1"@42@1700000001000@@@
+            "é,1"@@@EUR@-5@2
+            """;
+
+    @TempDir
+    Path directory;
+
+    private final MockProducer<byte[], byte[]> producer =
+            new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
+    private final StringWriter output = new StringWriter();
+
+    @ParameterizedTest
+    @CsvSource({"a.jsonl,'',UTF-8", "a.jsonl,'',UTF-16", "a.csv,',',UTF-8", "a.CSV,;,UTF-8", "a.tsv,'\t',UTF-16"})
+    void everyFormatGivesTheSameBatch(String name, String separator, String charset) throws IOException {
+        String text = (separator.isEmpty() ? JSON : CSV.replace("@", separator)).replace("\n", "\r\n");
+        sendFile(
+                Files.write(
+                        directory.resolve(name), ((charset.equals("UTF-8") ? "\uFEFF" : "") + text).getBytes(charset)),
+                null);
+
+        byte[] merchant = "é,1".getBytes(UTF_8);
+        ImportBatch expected = new ImportBatch();
+        expected.addId(merchant, "a".getBytes(UTF_8), 1_700_000_000_000L);
+        expected.addId(merchant, "42".getBytes(UTF_8), 1_700_000_001_000L);
+        expected.addTotal(merchant, "EUR".getBytes(UTF_8), new Total(-5, 2));
+        assertThat(producer.history()).singleElement().satisfies(record -> {
+            assertThat(record.value()).isEqualTo(expected.toByteArray());
+            assertThat(record.timestamp()).isEqualTo(1_700_000_001_000L);
+            assertThat(record.partition()).isEqualTo(Partitioner.MURMUR2.selectPartition(merchant, 8));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"payment_id":"a","timestamp_ms":1700000000000}                               | merchant_id is missing
+            {"merchant_id":"m","payment_id":"a","timestamp_ms":1700000000}                | expected milliseconds since 1970
+            {"merchant_id":"m","payment_id":"a","timestamp_ms":1700000000000000}          | one hour from now
+            {"merchant_id":"m","payment_id":"a","timestamp":"2023-11-14T22:13:20"}        | ISO 8601 with an offset
+            {"merchant_id":"m","payment_id":"a"}                                          | exactly one of timestamp
+            {"merchant_id":"m","payment_id":"a","total_minor":1}                          | exactly one of payment_id
+            {"merchant_id":"m","payment_id":"a","timestamp_ms":1700000000000,"partition":8} | expected 0 to 7
+            {"merchant_id":"m","currency":"EUR","total_minor":1.5,"payment_count":1}      | total_minor is 1.5
+            {"merchant_id":"m","currency":"EUR","total_minor":1,"payment_count":-1}       | expected 0 or more
+            {"merchant_id":"m","merchant_id":"n"}                                         | merchant_id is repeated
+            {"merchant_id":"m"                                                            | not valid JSON
+            merchant_id,payment_id                                                        | not valid JSON
+            """)
+    void invalidRowIsReportedWithItsLineAfterEarlierRowsAreSent(String line, String expectedMessage)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("a.jsonl"), JSON + line + "\n");
+        assertThatThrownBy(() -> sendFile(file, null)).hasMessageContainingAll("a.jsonl, line 5: ", expectedMessage);
+        assertThat(producer.history()).hasSize(1);
+    }
+
+    @Test
+    void validationListsEveryBadLine() throws IOException {
+        Path file = Files.write(directory.resolve("a.csv"), """
+                merchant_id,payment_id,timestamp_ms
+                m,"two
+                lines",1.7E+12
+                m,,1700000000000
+                é,a,1700000000000
+                """.getBytes(StandardCharsets.ISO_8859_1));
+        assertThatThrownBy(new FileImport(file, new PrintWriter(output))::validateRows)
+                .hasMessageContainingAll(
+                        "line 2: timestamp_ms is \"1.7E+12\"",
+                        "line 4: expected exactly one",
+                        "line 5: merchant_id is not valid UTF-8");
+    }
+
+    @Test
+    void resumeSkipsConfirmedRowsUnlessTheFileHasChanged() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.jsonl"), JSON);
+        new ResumePoint(directory, file, "destination").writeRowCount(2);
+        sendFile(file, null);
+        assertThat(output.toString()).contains("resuming after row 2", "sent 0 payment IDs and 1 totals");
+
+        sendFile(Files.writeString(file, JSON + JSON), null);
+        assertThat(output.toString()).contains("sent 4 payment IDs and 2 totals");
+    }
+
+    @Test
+    void partitionersMatchTheirPublishedTestVectors() {
+        assertThat(Partitioner.CRC32.selectPartition("123456789".getBytes(UTF_8), 1_000))
+                .isEqualTo((int) (0xCBF43926L % 1_000));
+        assertThat(Partitioner.FNV1A.selectPartition("foobar".getBytes(UTF_8), 1_000))
+                .isEqualTo(-(0xbf9cf968 % 1_000));
+    }
+
+    @Test
+    void wrongPartitionerIsRefusedUnlessRowsNameTheirPartition() throws IOException {
+        List<ConsumerRecord<byte[], byte[]>> sample = IntStream.range(0, 20)
+                .mapToObj(index -> ("m" + index).getBytes(UTF_8))
+                .map(key -> new ConsumerRecord<>("payments", Partitioner.CRC32.selectPartition(key, 8), 0, key, key))
+                .toList();
+        assertThat(PartitionerCheck.findMismatch(Partitioner.CRC32, sample, 8)).isNull();
+        String mismatch = PartitionerCheck.findMismatch(Partitioner.MURMUR2, sample, 8);
+
+        Path file = Files.writeString(directory.resolve("a.jsonl"), JSON);
+        assertThatThrownBy(() -> sendFile(file, mismatch)).hasMessageContaining("use --partitioner crc32");
+        assertThat(producer.history()).isEmpty();
+
+        sendFile(Files.writeString(file, JSON.replace("{\"merchant", "{\"partition\":3,\"merchant")), mismatch);
+        assertThat(producer.history()).extracting(ProducerRecord::partition).containsExactly(3);
+    }
+
+    private void sendFile(Path file, String partitionerMismatch) throws IOException {
+        new FileImport(file, new PrintWriter(output))
+                .sendRows(
+                        new BatchSender(producer, "import", 8, Partitioner.MURMUR2, partitionerMismatch),
+                        new ResumePoint(directory, file, "destination"));
+    }
+}
