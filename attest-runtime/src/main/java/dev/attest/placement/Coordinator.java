@@ -80,7 +80,9 @@ final class Coordinator {
         }
         if (isBalanceDue) {
             nextBalanceMs = nowMs + BALANCE_INTERVAL_MS;
-            loads.updateWeights();
+            if (detector.getObservedMs() >= LoadTracker.WARM_UP_MS) {
+                loads.updateWeights();
+            }
         }
         plannedChangeCount = countChanges();
         writer.removeFinishedWrites();
@@ -122,7 +124,9 @@ final class Coordinator {
                 .toList();
         boolean isStarting = isStarting(namedPeers, livePeers.size(), nowMs);
         ClusterState.Scope scope = ClusterState.Scope.REPAIR;
-        if (isBalanceDue && !isStarting && !isLogDisrupted && nowMs - detector.getLastJoinMs() >= timeoutMs) {
+        boolean isSettled =
+                detector.getObservedMs() >= LoadTracker.WARM_UP_MS && nowMs - detector.getLastJoinMs() >= timeoutMs;
+        if (isBalanceDue && isSettled && !isStarting && !isLogDisrupted) {
             scope = nowMs - leaders.getLastChangeMs() < LEADER_STABILITY_MS
                     ? ClusterState.Scope.BALANCE_LOAD
                     : ClusterState.Scope.GROUP_BY_LEADER;

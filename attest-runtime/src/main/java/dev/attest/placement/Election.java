@@ -78,7 +78,9 @@ final class Election {
     boolean isObserver(long nowMs) {
         long jitterMs = (long) (jitterFraction * JITTER_PER_WORKER_MS * leadership.workerCount());
         // A beacon that is still in flight can make this worker the coordinator after it has read a competitor's.
-return beaconOffset < 0 || nowMs - sentMs < beaconTimeoutMs || nowMs - beaconReadMs >= beaconTimeoutMs + jitterMs
+        return beaconOffset < 0
+                || nowMs - sentMs < beaconTimeoutMs
+                || nowMs - beaconReadMs >= beaconTimeoutMs + jitterMs
                 || leadership.succession().stream()
                         .anyMatch(worker ->
                                 worker.directoryId().equals(context.worker().directoryId()));

@@ -22,6 +22,9 @@ final class LoadTracker {
     /** Every task counts this fraction of the mean rate extra, for its commits, memory and disk. */
     private static final double BASE_FRACTION = 0.25;
 
+    /** The time after which a reader has two samples of every running task. Balancing waits for it. */
+    static final long WARM_UP_MS = 3 * HeartbeatSender.DETAILS_INTERVAL_MS;
+
     private record Sample(WorkerId worker, long uptimeMs, long processedCount) {}
 
     private final @Nullable Sample[] samples;
@@ -61,10 +64,10 @@ final class LoadTracker {
         }
     }
 
-    /** Recomputes the weights. A task that has been measured for less than half the time constant keeps its own. */
+    /** Recomputes the weights. A task that has not been measured yet keeps its own. */
     void updateWeights() {
         int[] partitions = IntStream.range(0, rates.length)
-                .filter(partition -> measuredMs[partition] >= TIME_CONSTANT_MS / 2)
+                .filter(partition -> measuredMs[partition] >= HeartbeatSender.DETAILS_INTERVAL_MS)
                 .toArray();
         double meanRate = Arrays.stream(partitions)
                 .mapToDouble(partition -> rates[partition])

@@ -57,6 +57,7 @@ final class ModelWorker extends Loop {
     private final SortedMap<Integer, Copy> copies = new TreeMap<>();
     private PlacementActor placement;
     private long scheduledMs = Long.MAX_VALUE;
+    private long lastAdvanceMs;
     private boolean isPaused;
     private boolean isDead;
 
@@ -144,6 +145,7 @@ final class ModelWorker extends Loop {
         if (stalledSinceMs == Long.MAX_VALUE) {
             copies.forEach(this::advanceCopy);
         }
+        lastAdvanceMs = getNowMs();
         long startNanos = System.nanoTime();
         scheduleStep(placement.step());
         long stepNanos = System.nanoTime() - startNanos;
@@ -203,7 +205,7 @@ final class ModelWorker extends Loop {
             copy.phase = isReady ? PhaseName.STANDBY : PhaseName.RESTORING;
         } else if (isReady && hasClaim && others.isEmpty()) {
             copy.phase = PhaseName.RUNNING;
-            copy.processedCount = (long) (application.rates[partition] * getNowMs() / 1000);
+            copy.processedCount += (long) (application.rates[partition] * (getNowMs() - lastAdvanceMs) / 1000);
             application.startedPartitions.add(partition);
         } else if (copy.phase != PhaseName.RUNNING) {
             copy.phase = PhaseName.ACQUIRING;

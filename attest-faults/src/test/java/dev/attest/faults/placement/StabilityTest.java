@@ -96,6 +96,32 @@ class StabilityTest {
         assertThat(application.placementCount).isZero();
     }
 
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void newCoordinatorsKeepTheBalanceByLoad(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 16, 8, 1);
+        Arrays.fill(application.rates, 1_000);
+        application.rates[5] = 30_000;
+        application.scheduler.runFor(120_000);
+        ModelWorker hotWorker = application.getOwner(5);
+
+        for (int round = 0; round < 4; round++) {
+            application.listSuccession().stream()
+                    .filter(worker -> worker != hotWorker)
+                    .forEach(worker -> {
+                        worker.kill();
+                        application.startSuccessor(worker);
+                    });
+            application.waitUntilRunning();
+            for (int second = 0; second < 20; second++) {
+                application.scheduler.runFor(1_000);
+                assertThat(application.getOwner(5)).isSameAs(hotWorker);
+                assertThat(second < 10 || application.listTasks(hotWorker).size() == 1)
+                        .isTrue();
+            }
+        }
+    }
+
     @Test
     void ignoresUnreadableHeartbeats() {
         ModelApplication application = ModelApplication.start(1, 8, 4, 1);
