@@ -1,15 +1,20 @@
 package dev.attest.cli;
 
+import dev.attest.changelog.LogDamageException;
 import dev.attest.cli.cluster.ClusterCommand;
 import dev.attest.cli.cluster.DemoCommand;
 import dev.attest.cli.importer.ImportCommand;
+import dev.attest.cli.state.GetCommand;
+import dev.attest.cli.state.InspectCommand;
 import dev.attest.cli.state.ResetCommand;
+import dev.attest.cli.state.VerifyCommand;
 import dev.attest.cli.status.StatusCommand;
 import dev.attest.cli.traffic.CheckCommand;
 import dev.attest.cli.traffic.LoadCommand;
 import dev.attest.cli.worker.PaymentsCommand;
 import dev.attest.config.ConfigurationException;
 import dev.attest.log.LogException;
+import dev.attest.log.PositionLostException;
 import dev.attest.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,6 +70,8 @@ public final class Main {
         boolean isUsageError = error instanceof ConfigurationException || error instanceof IllegalArgumentException;
         boolean isOperational = error instanceof LogException
                 || error instanceof StoreException
+                || error instanceof LogDamageException
+                || error instanceof PositionLostException
                 || error instanceof org.apache.kafka.common.KafkaException
                 || error instanceof IllegalStateException;
         if (isUsageError || isOperational) {
@@ -83,6 +90,9 @@ public final class Main {
                 ClusterCommand.class,
                 PaymentsCommand.class,
                 StatusCommand.class,
+                GetCommand.class,
+                InspectCommand.class,
+                VerifyCommand.class,
                 ResetCommand.class,
                 ImportCommand.class,
                 LoadCommand.class,

@@ -1,0 +1,186 @@
+package dev.attest.faults.process;
+
+import static dev.attest.task.Verdict.Kind.REBUILD;
+import static dev.attest.task.Verdict.Kind.REPLAY;
+import static dev.attest.task.Verdict.Kind.REUSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.Directories;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.IdStyle;
+import dev.attest.harness.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One worker without standbys restarts on its own disk: intact, damaged or empty. */
+class DiskRecoveryIT {
+    private static final int PARTITION_COUNT = 4;
+    private static final Duration WEEK = Duration.ofDays(7);
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static LocalCluster cluster;
+
+    @BeforeAll
+    static void startBroker() {
+        cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
+    }
+
+    @Test
+    void keepsUncommittedIdsOffTheDiskAndReusesItAfterKills() throws IOException {
+        try (PaymentsJob job = createJob("reuse", WEEK)) {
+            Transactions transactions = new Transactions(cluster, job.getApplicationId());
+            ChildProcess worker = job.startWorker();
+            for (int round = 0; round < 3; round++) {
+                job.startLoad(load -> load.setRate(10_000));
+                waitForFlushesAndMerges(job);
+                String transactionalId = transactions.pauseInTransaction(
+                        worker, () -> transactions.hasUncommittedRecords(job.getOutputTopic()));
+                worker.kill();
+                job.stopLoad();
+                transactions.fenceProducer(transactionalId);
+
+                Set<String> committed = readOutputIds(job, IsolationLevel.READ_COMMITTED);
+                assertThat(readOutputIds(job, IsolationLevel.READ_UNCOMMITTED))
+                        .as("IDs including aborted ones")
+                        .hasSizeGreaterThan(committed.size());
+                Set<String> onDisk = DiskScan.findIds(job.getStateDirectory(0));
+                assertThat(onDisk).as("IDs on disk").isNotEmpty();
+                onDisk.removeAll(committed);
+                assertThat(onDisk).as("uncommitted IDs on disk").isEmpty();
+
+                worker.start();
+                assertThat(job.waitForVerdicts()).isSubsetOf(REUSE, REPLAY);
+                job.checkResults();
+            }
+            job.resendAndCheck();
+            job.requireNoWipe();
+        }
+    }
+
+    @Test
+    void rebuildsOnlyADamagedTask() throws IOException {
+        try (PaymentsJob job = createJob("damage", WEEK)) {
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(40_000);
+            job.checkResults();
+            assertThat(worker.stop()).isZero();
+            String stateOption = "--state-directory=" + job.getStateDirectory(0);
+            job.runCommand("verify", stateOption, "--deep").requireExitCode(0);
+
+            Path largestFile = DiskScan.listFiles(job.getTaskDirectory(0, 2)).stream()
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+            byte[] content = Files.readAllBytes(largestFile);
+            content[content.length / 2] ^= 1;
+            Files.write(largestFile, content);
+            assertThat(job.runCommand("verify", stateOption, "--deep").requireExitCode(1))
+                    .containsPattern("(?m)^2 +REBUILD")
+                    .containsPattern("(?m)^1 +REUSE");
+            Files.write(largestFile, Arrays.copyOf(content, content.length / 2));
+            assertThat(CommandResult.runAttest("inspect", stateOption).output())
+                    .containsPattern("(?m)^damage +2 +DAMAGED")
+                    .containsPattern("(?m)^damage +1 +INTACT");
+
+            worker.start();
+            assertThat(job.waitForVerdicts()).containsExactly(REUSE, REUSE, REBUILD, REUSE);
+            job.resendAndCheck();
+        }
+    }
+
+    @Test
+    void rebuildsADeletedDirectoryBeforeAndAfterTheChangelogIsTruncated() {
+        try (PaymentsJob job = createJob("deleted", Duration.ofMinutes(10))) {
+            job.setProperty("changelog.truncation.delay.ms", 0);
+            ChildProcess worker = job.startWorker();
+            long startMs = System.currentTimeMillis() - Duration.ofDays(6).toMillis();
+            // The window spans 20,000 events.
+            job.startLoad(load -> load.setRate(10_000).setEventTime(startMs, 30));
+            waitForFlushesAndMerges(job);
+            job.stopLoad();
+            job.checkResults();
+            restartWithoutState(job, worker);
+
+            job.startLoad(load -> load.setRate(10_000).setEventTime(startMs, 30));
+            ClusterAdmin.waitUntil("truncated changelogs", () -> isEveryChangelogTruncated(job));
+            job.stopLoad();
+            job.checkResults();
+            restartWithoutState(job, worker);
+            // These repeat payments from before the rebuild, both inside and outside the window.
+            job.startLoad(load -> load.setRate(10_000).setEventTime(startMs, 30));
+            waitForFlushesAndMerges(job);
+            job.stopLoad();
+            job.resendAndCheck();
+        }
+    }
+
+    private static void restartWithoutState(PaymentsJob job, ChildProcess worker) {
+        worker.kill();
+        Directories.deleteRecursively(job.getStateDirectory(0));
+        worker.start();
+        assertThat(job.waitForVerdicts()).containsOnly(REBUILD);
+    }
+
+    private static boolean isEveryChangelogTruncated(PaymentsJob job) {
+        Map<TopicPartition, OffsetSpec> request = IntStream.range(0, PARTITION_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(
+                        index -> new TopicPartition(job.getApplicationId() + "-changelog", index),
+                        index -> OffsetSpec.earliest()));
+        return ClusterAdmin.getResult(cluster.getAdmin().listOffsets(request).all()).values().stream()
+                .allMatch(start -> start.offset() > 0);
+    }
+
+    /** Waits until several files have appeared and been deleted again, which only a merge does. */
+    private static void waitForFlushesAndMerges(PaymentsJob job) {
+        Set<Path> seenFiles = new HashSet<>();
+        ClusterAdmin.waitUntil("merges", () -> {
+            List<Path> files = DiskScan.listFiles(job.getStateDirectory(0));
+            files.stream()
+                    .filter(file -> !file.toString().toLowerCase(Locale.ROOT).contains("manifest"))
+                    .forEach(seenFiles::add);
+            return seenFiles.stream().filter(file -> !files.contains(file)).count() >= 4;
+        });
+    }
+
+    private static Set<String> readOutputIds(PaymentsJob job, IsolationLevel isolation) {
+        return new Transactions(cluster, job.getApplicationId())
+                .readTopic(job.getOutputTopic(), isolation).stream()
+                        .flatMap(record -> DiskScan.findIds(record.value()).stream())
+                        .collect(Collectors.toSet());
+    }
+
+    private static PaymentsJob createJob(String applicationId, Duration window) {
+        Workload workload = Workload.DEFAULT
+                .withMerchants(2000, 0.5)
+                .withDuplicateShare(0.1)
+                .withIdStyle(IdStyle.PREFIXED);
+        PaymentsJob job = new PaymentsJob(cluster, directory, applicationId, PARTITION_COUNT, window, workload);
+        // A budget this small makes the store flush and merge all the time.
+        job.setProperty("memory.budget.bytes", 2 << 20);
+        return job;
+    }
+}

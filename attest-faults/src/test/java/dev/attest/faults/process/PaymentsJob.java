@@ -1,0 +1,210 @@
+package dev.attest.faults.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.cli.status.StatusSource;
+import dev.attest.cli.status.StatusView;
+import dev.attest.harness.check.CheckReport;
+import dev.attest.harness.check.CheckSettings;
+import dev.attest.harness.check.Checker;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.Installation;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.LoadGenerator;
+import dev.attest.harness.load.LoadSettings;
+import dev.attest.harness.load.Workload;
+import dev.attest.task.Verdict;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One payments application, with topics of its own on a shared cluster: its workers, its load and its checker. */
+public final class PaymentsJob implements AutoCloseable {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+    private static final int RESENT_EVENT_COUNT = 50_000;
+
+    private final LocalCluster cluster;
+    private final Path directory;
+    private final String applicationId;
+    private final Duration window;
+    private final Workload workload;
+    private final StatusSource statusSource;
+    private final Checker checker;
+    private final Map<String, String> settings = new TreeMap<>();
+    private final List<ChildProcess> workers = new ArrayList<>();
+    private LoadGenerator load;
+    private long sentCount;
+    private long committedCount;
+
+    /** Creates the input and output topics, and starts to check them. */
+    public PaymentsJob(
+            LocalCluster cluster,
+            Path directory,
+            String applicationId,
+            int partitionCount,
+            Duration window,
+            Workload workload) {
+        this.cluster = cluster;
+        this.directory = directory;
+        this.applicationId = applicationId;
+        this.window = window;
+        this.workload = workload;
+        cluster.createTopic(getInputTopic(), partitionCount);
+        cluster.createTopic(getOutputTopic(), partitionCount);
+        statusSource = new StatusSource(cluster.getBootstrapServers(), applicationId);
+        checker = Checker.start(
+                new CheckSettings(cluster.getBootstrapServers(), getInputTopic(), getOutputTopic()).setWindow(window));
+    }
+
+    public String getApplicationId() {
+        return applicationId;
+    }
+
+    public String getInputTopic() {
+        return applicationId + "-input";
+    }
+
+    public String getOutputTopic() {
+        return applicationId + "-output";
+    }
+
+    /** Applies to the workers that are created from now on. */
+    public void setProperty(String name, Object value) {
+        settings.put(name, value.toString());
+    }
+
+    /** Starts the worker named {@code worker-<index>}, where the index counts from 0. */
+    public ChildProcess startWorker(String... extraArguments) {
+        String name = "worker-" + workers.size();
+        Path configFile = directory.resolve(applicationId + "-" + name + ".properties");
+        try {
+            Files.write(
+                    configFile,
+                    settings.entrySet().stream().map(Object::toString).toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        List<String> command = new ArrayList<>(List.of(
+                Installation.getLauncher().toString(),
+                "payments",
+                "--bootstrap-server=" + cluster.getBootstrapServers(),
+                "--application-id=" + applicationId,
+                "--input=" + getInputTopic(),
+                "--output=" + getOutputTopic(),
+                "--window=" + window.toSeconds() + "s",
+                "--state-directory=" + getStateDirectory(workers.size()),
+                "--name=" + name,
+                "--config=" + configFile));
+        command.addAll(List.of(extraArguments));
+        workers.add(cluster.startProcess(
+                applicationId + "-" + name, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1")));
+        return workers.get(workers.size() - 1);
+    }
+
+    public Path getStateDirectory(int workerIndex) {
+        return directory.resolve(applicationId + "-worker-" + workerIndex);
+    }
+
+    public Path getTaskDirectory(int workerIndex, int partition) {
+        return getStateDirectory(workerIndex).resolve(applicationId).resolve(Integer.toString(partition));
+    }
+
+    /** Runs {@code attest <command>} for this application. */
+    public CommandResult runCommand(String command, String... arguments) {
+        Stream<String> common = Stream.of(
+                command, "--bootstrap-server=" + cluster.getBootstrapServers(), "--application-id=" + applicationId);
+        return CommandResult.runAttest(
+                Stream.concat(common, Stream.of(arguments)).toArray(String[]::new));
+    }
+
+    /** Sends the workload's next events in the background, until {@link #stopLoad}. */
+    public void startLoad(UnaryOperator<LoadSettings> customizer) {
+        load = LoadGenerator.start(customizer.apply(createLoadSettings().setRange(sentCount, Long.MAX_VALUE)));
+    }
+
+    public void stopLoad() {
+        recordLoad(load.stop());
+    }
+
+    /** Sends the workload's next events. */
+    public void sendEvents(long eventCount) {
+        recordLoad(LoadGenerator.run(createLoadSettings().setRange(sentCount, eventCount)));
+    }
+
+    /** Waits for the result of every input so far, and asserts that all are correct. */
+    public CheckReport checkResults() {
+        CheckReport report = checker.checkAllInputs(IDLE_TIMEOUT);
+        assertThat(report.isValid()).as("%s%n%s", report, formatLogs()).isTrue();
+        return report;
+    }
+
+    /** Sends the first and the last events again, which exposes holes in the state, and checks every result. */
+    public CheckReport resendAndCheck() {
+        long count = Math.min(sentCount / 2, RESENT_EVENT_COUNT);
+        committedCount += LoadGenerator.run(createLoadSettings().setRange(sentCount - count, count))
+                .committedCount();
+        committedCount +=
+                LoadGenerator.run(createLoadSettings().setRange(0, count)).committedCount();
+        CheckReport report = checkResults();
+        assertThat(report.getCorrectCount()).isEqualTo(committedCount);
+        assertThat(report.duplicateCount()).isPositive();
+        return report;
+    }
+
+    /** Waits until every task runs and {@code condition} holds. */
+    public StatusView waitForRunningTasks(Predicate<StatusView> condition) {
+        try {
+            return statusSource.waitForStatus(
+                    "running tasks", status -> status.isEveryTaskRunning() && condition.test(status));
+        } catch (IllegalStateException e) {
+            throw new AssertionError(statusSource.findStatus() + "\n" + formatLogs(), e);
+        }
+    }
+
+    /** Returns the verdicts, by partition, once every task runs. */
+    public List<Verdict.Kind> waitForVerdicts() {
+        return waitForRunningTasks(status -> true).tasks().stream()
+                .map(task -> task.verdict().kind())
+                .toList();
+    }
+
+    /** Asserts that no worker has ever deleted a task's files or halted one. */
+    public void requireNoWipe() {
+        workers.forEach(worker -> assertThat(worker.readLog()).doesNotContain("deleting the local state", ": HALT:"));
+    }
+
+    @Override
+    public void close() {
+        if (load != null) {
+            load.close();
+        }
+        workers.forEach(ChildProcess::kill);
+        checker.close();
+        statusSource.close();
+    }
+
+    private LoadSettings createLoadSettings() {
+        return new LoadSettings(cluster.getBootstrapServers(), getInputTopic(), workload);
+    }
+
+    private void recordLoad(LoadGenerator.Report report) {
+        sentCount = report.nextIndex();
+        committedCount += report.committedCount();
+    }
+
+    private String formatLogs() {
+        return workers.stream()
+                .map(worker -> worker.getLogFile() + ":\n" + worker.readLog())
+                .collect(Collectors.joining());
+    }
+}
