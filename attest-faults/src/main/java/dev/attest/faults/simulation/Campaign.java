@@ -22,7 +22,7 @@ public final class Campaign implements Callable<Integer> {
     /** What a range of seeds reached, and the failure of each seed that failed. */
     public record Result(Coverage coverage, SortedMap<Long, Throwable> failures) {}
 
-    private static final int MAX_MESSAGE_LENGTH = 400;
+    private static final int MAX_MESSAGE_LENGTH = 600;
 
     @Option(names = "--seed", description = "Replay this seed and print its events and the workers' log.")
     private @Nullable Long seed;

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.stream.Collectors;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.worker.WorkerStatus;
@@ -45,6 +46,14 @@ record Fleet(List<Machine> machines) {
         return listCopies(partition).stream()
                 .filter(copy -> copy.phase() == phase)
                 .count();
+    }
+
+    /** Returns each worker's phases, for a failure message. */
+    String describeWorkers() {
+        return listStatuses().stream()
+                .map(status -> status.id() + (status.fault() == null ? "" : " (" + status.fault() + ")") + " "
+                        + status.report().copies().stream().map(copy -> copy.partition() + "=" + copy.phase()).toList())
+                .collect(Collectors.joining(", "));
     }
 
     void crashAll(boolean isPowerLoss) {

@@ -59,9 +59,14 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
 
     /** Holds the last stable offset of a changelog partition below later commits. */
     void holdChangelogTransaction() {
+        int partition = environment.drawPartition();
+        String changelog = environment.getTopics().getChangelog();
+        if (environment.getPartition(changelog, partition).getOffsets().end() == 0) {
+            // Workers rightly refuse to adopt a changelog topic that another client has written first.
+            return;
+        }
         SimulatedTransaction transaction = environment.cluster().beginTransaction();
-        transaction.append(new ProducerRecord<>(
-                environment.getTopics().getChangelog(), environment.drawPartition(), null, new byte[1]));
+        transaction.append(new ProducerRecord<>(changelog, partition, null, new byte[1]));
         schedule.undoLater(transaction::abort);
     }
 

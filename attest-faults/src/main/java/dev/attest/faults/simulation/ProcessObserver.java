@@ -40,6 +40,10 @@ final class ProcessObserver implements WorkerListener {
         return wipeReason;
     }
 
+    boolean hasHadDiskFault() {
+        return hasHadDiskFault;
+    }
+
     void markDiskFault() {
         hasHadDiskFault = true;
     }

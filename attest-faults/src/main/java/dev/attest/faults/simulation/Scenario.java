@@ -45,7 +45,7 @@ record Scenario(
         int workerCount = random.nextInt(1, 5);
         double faultProbability = random.nextDouble(0.1, 0.9);
         List<Fault> faults = Stream.of(Fault.values())
-                .filter(fault -> scheduler.drawChance(faultProbability) || fault == Fault.KILL)
+                .filter(fault -> scheduler.drawChance(faultProbability) || fault == Fault.CRASH_AFTER_TRANSITION)
                 .filter(fault -> logDamage == null || fault.keepsEvidence())
                 .toList();
         return new Scenario(
@@ -62,8 +62,8 @@ record Scenario(
                 scheduler.drawElement(List.of(0L, 10L, 300L)),
                 scheduler.drawElement(List.of(100L, 300L, 1_000L)),
                 scheduler.drawElement(List.of(1L, 1L, 5L, 30L)),
-                random.nextLong(5_000, 40_000),
-                scheduler.drawElement(List.of(50L, 150L, 400L, 1_500L)),
+                random.nextLong(5_000, 80_000),
+                scheduler.drawElement(List.of(100L, 300L, 600L, 1_500L)),
                 scheduler.drawElement(List.of(300L, 3_000L, 15_000L)),
                 faults,
                 logDamage);

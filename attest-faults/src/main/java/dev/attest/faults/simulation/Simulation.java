@@ -213,7 +213,7 @@ public final class Simulation {
                         "not reached in " + RECOVERY_TIMEOUT_MS + " ms; " + history.getUnprocessedCount()
                                 + " inputs are unprocessed, the last change was at " + lastControlChangeMs
                                 + " ms, and the workers report "
-                                + fleet.listStatuses());
+                                + fleet.describeWorkers());
             }
             runFor(POLL_INTERVAL_MS);
         }

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.task.PhaseName;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.runtime.Loop;
@@ -116,6 +117,9 @@ final class WorkerProcess {
     void crash(boolean isPowerLoss) {
         if (isAlive) {
             endProcess();
+            if (worker != null && worker.getStatus().report().copies().stream().anyMatch(copy -> copy.phase() == PhaseName.RUNNING)) {
+                environment.recorder().note("crash with a running task", name);
+            }
             if (isPowerLoss) {
                 disk.device().losePower();
             }
@@ -155,9 +159,7 @@ final class WorkerProcess {
                 exit(worker);
             }
         } catch (RuntimeException | Error e) {
-            if (!fileSystem.isKilled()) {
-                environment.recorder().recordViolation("WorkerNeverFails", name + " threw " + e, e);
-            }
+            handleFailure(e);
         }
         if (fileSystem.isKilled()) {
             crash(isPowerLost);
@@ -165,21 +167,28 @@ final class WorkerProcess {
         return delayMs;
     }
 
+    /** A disk error before the worker has joined ends the process with that error. Nothing else may. */
+    private void handleFailure(Throwable failure) {
+        if (fileSystem.isKilled()) {
+            return;
+        }
+        if (failure instanceof StoreException && observer.hasHadDiskFault() && (worker == null || !worker.getStatus().hasJoined())) {
+            environment.recorder().note("start-up failed", name + ": " + failure.getMessage());
+            endProcess();
+            onExit.run();
+        } else {
+            environment.recorder().recordViolation("WorkerNeverFails", name + " threw " + failure, failure);
+        }
+    }
+
     private long startWorker(WorkerSettings settings) {
         SplittableRandom random = environment.scheduler().getRandom().split();
-        try {
-            directory = StateDirectories.open(
+        directory = StateDirectories.open(
                     fileSystem,
                     StateDisk.DIRECTORY,
                     environment.scenario().storeOptions(),
                     this::addJob,
                     random.split());
-        } catch (StoreException e) {
-            environment.recorder().note("start-up failed", name + ": " + e.getMessage());
-            endProcess();
-            onExit.run();
-            return SimulatedThread.IDLE;
-        }
         Worker started = new Worker(
                 settings,
                 environment.workload().getProgram(),
