@@ -44,10 +44,23 @@ public final class RebuildStartSearch implements AutoCloseable {
         if (!offsets.poll()) {
             return -1;
         }
-        long start = offsets.getResult().start();
-        if (start == 0) {
+        if (offsets.getResult().start() == 0) {
             return 0;
         }
+        return pollLastCommit() ? Objects.requireNonNull(lastCommit).rebuildStart().offset() : -1;
+    }
+
+    /** Returns the last commit, or null if the log has none, after {@link #pollLastCommit} has returned true. */
+    public @Nullable CommitHeader getLastCommit() {
+        return lastCommit;
+    }
+
+    /** Returns whether the end of the log has been read, and the log can rebuild that state. Throws as {@link #poll}. */
+    public boolean pollLastCommit() {
+        if (!offsets.poll()) {
+            return false;
+        }
+        long start = offsets.getResult().start();
         long end = Math.max(minimumEnd, offsets.getResult().end());
         long from = Math.max(start, end - span);
         if (reader == null) {
@@ -57,15 +70,15 @@ public final class RebuildStartSearch implements AutoCloseable {
             lastCommit = commit.record().getHeader();
         }
         if (reader.getPosition() < end) {
-            return -1;
+            return false;
         }
         if (lastCommit == null && from > start) {
             close();
             span *= SPAN_FACTOR;
-            return poll();
+            return pollLastCommit();
         }
         changelog.checkLogStart(start, lastCommit);
-        return Objects.requireNonNull(lastCommit).rebuildStart().offset();
+        return true;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.attest.task;
 
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitHeader;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a copy that is not placed here. They stay open briefly, in case the task returns, and are deleted much
- * later, once another worker holds the task and the log can rebuild it.
+ * later, once another worker has committed past them and the log can rebuild it.
  */
 final class Retention implements AutoCloseable {
     private static final long OPEN_MS = 5_000;
@@ -59,17 +61,26 @@ final class Retention implements AutoCloseable {
             search = new RebuildStartSearch(changelog.get(), 0);
         }
         try {
-            if (search.poll() < 0) {
+            if (!search.pollLastCommit()) {
                 return;
             }
             sinceMs = host.getNowMs();
-            copy.wipe("the task has not been placed on this worker for " + retentionMs / 60_000 + " minutes");
+            if (isSuperseded(search.getLastCommit())) {
+                copy.wipe("the task has not been placed on this worker for " + retentionMs / 60_000 + " minutes");
+                isDeleted = true;
+            }
             copy.close();
-            isDeleted = true;
         } catch (LogDamageException | LogException e) {
             sinceMs = host.getNowMs();
         }
         close();
+    }
+
+    /** A live claim can be a dead worker's, so only a later commit shows that the task has gone on without this copy. */
+    private boolean isSuperseded(@Nullable CommitHeader lastCommit) {
+        copy.open();
+        CommitPoint own = copy.getLastCommit();
+        return own == null || (lastCommit != null && lastCommit.sequence() > own.header().sequence());
     }
 
     @Override

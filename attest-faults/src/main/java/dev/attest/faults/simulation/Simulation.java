@@ -35,7 +35,13 @@ import org.jspecify.annotations.Nullable;
  * ends with a recovery that must complete, or with damage to the log that must halt the affected tasks.
  */
 public final class Simulation {
-    private static final long RECOVERY_TIMEOUT_MS = 300_000;
+
+    /** Above the longest backoff of a copy after disk errors. */
+    private static final long RECOVERY_TIMEOUT_MS = 90_000;
+
+    /** Above the longest time for which the coordinator avoids a worker that had disk errors or stalled. */
+    private static final long PLACEMENT_TIMEOUT_MS = 900_000;
+
     private static final long STABLE_PERIOD_MS = 15_000;
     private static final long POLL_INTERVAL_MS = 250;
     private static final long RECOVERY_INPUT_GAP_MS = 2_000;
@@ -79,7 +85,6 @@ public final class Simulation {
         } else if (scheduler.drawChance(0.5)) {
             recorder.note("final rebuild", "every disk is lost");
             fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
-            producer.appendToAll();
             awaitResults();
         }
         coverage.add("virtual seconds", scheduler.getMonotonicMs() / 1000);
@@ -125,34 +130,31 @@ public final class Simulation {
         recorder.note("faults stopped", "");
     }
 
-    /** Placement must settle under load; then every input must have its result, and the workers must go idle. */
+    /** Every input must get its result; then placement must settle under load, and the workers must go idle. */
     private void awaitRecovery() {
+        awaitResults();
         producer.start(RECOVERY_INPUT_GAP_MS);
         await(
                 "PlacementSettles",
+                PLACEMENT_TIMEOUT_MS,
                 () -> scheduler.getMonotonicMs() - lastControlChangeMs > STABLE_PERIOD_MS && isFullyPlaced());
-        producer.stop();
-        producer.appendToAll();
         awaitResults();
+        await("IdleWorkerSleeps", RECOVERY_TIMEOUT_MS, this::runIdlePeriod);
+    }
+
+    /** Returns whether no thread was busy during the period. */
+    private boolean runIdlePeriod() {
+        List<SimulatedThread> threads = fleet.listProcesses().stream().flatMap(process -> process.getThreads().stream()).toList();
+        List<Long> stepCounts = threads.stream().map(SimulatedThread::getStepCount).toList();
         runFor(IDLE_PERIOD_MS);
-        List<SimulatedThread> threads = fleet.listProcesses().stream()
-                .flatMap(process -> process.getThreads().stream())
-                .toList();
-        List<Long> stepCounts =
-                threads.stream().map(SimulatedThread::getStepCount).toList();
-        runFor(IDLE_PERIOD_MS);
-        for (int index = 0; index < threads.size(); index++) {
-            long stepCount = threads.get(index).getStepCount() - stepCounts.get(index);
-            if (stepCount > MAX_IDLE_STEP_COUNT) {
-                failProperty(
-                        "IdleWorkerSleeps",
-                        "thread " + index + " took " + stepCount + " steps in " + IDLE_PERIOD_MS + " ms");
-            }
-        }
+        return IntStream.range(0, threads.size())
+                .allMatch(index -> threads.get(index).getStepCount() - stepCounts.get(index) <= MAX_IDLE_STEP_COUNT);
     }
 
     private void awaitResults() {
-        await("EveryInputGetsItsResult", () -> history.getUnprocessedCount() == 0 && !producer.hasOpenTransaction());
+        producer.stop();
+        producer.appendToAll();
+        await("EveryInputGetsItsResult", RECOVERY_TIMEOUT_MS, () -> history.getUnprocessedCount() == 0 && !producer.hasOpenTransaction());
     }
 
     private boolean isFullyPlaced() {
@@ -165,7 +167,7 @@ public final class Simulation {
     }
 
     private void awaitHalt(LogDamage damage) {
-        await("CheckpointsCatchUp", this::isEveryCommitDurable);
+        await("CheckpointsCatchUp", RECOVERY_TIMEOUT_MS, this::isEveryCommitDurable);
         if (!damage.isDetectedWhileRunning() || scheduler.drawChance(0.5)) {
             fleet.crashAll(true);
         }
@@ -175,10 +177,10 @@ public final class Simulation {
             producer.start(scenario.maxInputGapMs());
         }
         runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
-        await("LogDamageHalts", () -> partitions.stream().allMatch(this::isHalted));
+        await("LogDamageHalts", RECOVERY_TIMEOUT_MS, () -> partitions.stream().allMatch(this::isHalted));
         fleet.crashAll(true);
         runFor(scenario.maxFaultDurationMs());
-        await("HaltSurvivesRestart", () -> partitions.stream().allMatch(this::isHalted));
+        await("HaltSurvivesRestart", RECOVERY_TIMEOUT_MS, () -> partitions.stream().allMatch(this::isHalted));
     }
 
     private boolean isEveryCommitDurable() {
@@ -204,24 +206,18 @@ public final class Simulation {
         return IntStream.range(0, scenario.taskCount());
     }
 
-    private void await(String propertyName, BooleanSupplier condition) {
-        long deadlineMs = scheduler.getMonotonicMs() + RECOVERY_TIMEOUT_MS;
+    private void await(String propertyName, long timeoutMs, BooleanSupplier condition) {
+        long deadlineMs = scheduler.getMonotonicMs() + timeoutMs;
         while (!condition.getAsBoolean()) {
             if (scheduler.getMonotonicMs() > deadlineMs) {
-                failProperty(
-                        propertyName,
-                        "not reached in " + RECOVERY_TIMEOUT_MS + " ms; " + history.getUnprocessedCount()
-                                + " inputs are unprocessed, the last change was at " + lastControlChangeMs
-                                + " ms, and the workers report "
-                                + fleet.describeWorkers());
+                String detail = "not reached in " + timeoutMs + " ms; " + history.getUnprocessedCount()
+                        + " inputs are unprocessed, the last change was at " + lastControlChangeMs
+                        + " ms, and the workers report " + fleet.describeWorkers();
+                recorder.recordViolation(propertyName, detail, null);
+                recorder.throwIfViolated();
             }
             runFor(POLL_INTERVAL_MS);
         }
-    }
-
-    private void failProperty(String propertyName, String detail) {
-        recorder.recordViolation(propertyName, detail, null);
-        recorder.throwIfViolated();
     }
 
     private void runFor(long durationMs) {
