@@ -5,7 +5,6 @@ import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +40,10 @@ public final class RebuildStartSearch implements AutoCloseable {
      * @throws PositionLostException if the log was truncated during the search
      */
     public long poll() {
-        if (!offsets.poll()) {
+        if (!pollLastCommit()) {
             return -1;
         }
-        if (offsets.getResult().start() == 0) {
-            return 0;
-        }
-        return pollLastCommit() ? Objects.requireNonNull(lastCommit).rebuildStart().offset() : -1;
+        return lastCommit == null ? 0 : lastCommit.rebuildStart().offset();
     }
 
     /** Returns the last commit, or null if the log has none, after {@link #pollLastCommit} has returned true. */

@@ -98,7 +98,8 @@ final class Acquisition {
             hasFailed = barrierOffset >= 0 && follower.getPosition() > barrierOffset;
             return null;
         }
-        if (!hasOffsets || !monitor.hasPassed(topicCheckTicket)) {
+        // A late reply can show a later owner's truncation, which only that owner's commits explain.
+        if (!hasOffsets || follower.getPosition() < offsets.getResult().end() || !monitor.hasPassed(topicCheckTicket)) {
             return null;
         }
         LOGGER.debug(

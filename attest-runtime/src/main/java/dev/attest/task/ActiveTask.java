@@ -1,9 +1,11 @@
 package dev.attest.task;
 
+import dev.attest.changelog.ChainCheck;
 import dev.attest.commit.Participant;
 import dev.attest.ownership.Lease;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A task that runs on verified state: processes input into the write buffer and hands it to the committer. */
 final class ActiveTask implements Participant {
+    /** A commit whose offset shows that the changelog has lost its tail, and the halt that reports it. */
+    private record LostTail(CommittedRecord record, Request<Long> publication) {}
+
     private final Lease lease;
     private final TaskStore store;
     private final WriteBuffer buffer;
@@ -25,7 +30,9 @@ final class ActiveTask implements Participant {
     private final TopicPartition changelog;
     private final int maxPartBytes;
     private final TaskHost host;
+    private final TaskContext context;
     private @Nullable StoreException storeFailure;
+    private @Nullable LostTail lostTail;
     private boolean isAbandoned;
     private boolean isStoreUsable = true;
     private boolean isEnlisted;
@@ -36,6 +43,7 @@ final class ActiveTask implements Participant {
     ActiveTask(VerifiedState state, TopicPartition changelog, TaskContext context, TaskHost host) {
         this.changelog = changelog;
         this.host = host;
+        this.context = context;
         lease = state.getLease();
         store = state.takeStore();
         buffer = store.openWriteBuffer(context.program().getStores());
@@ -115,6 +123,10 @@ final class ActiveTask implements Participant {
     }
 
     private void checkStore() {
+        if (lostTail != null && lostTail.publication().poll()) {
+            applyCommit(lostTail.record());
+            lostTail = null;
+        }
         StoreException failure = storeFailure;
         storeFailure = null;
         if (failure != null) {
@@ -147,6 +159,19 @@ final class ActiveTask implements Participant {
 
     @Override
     public void onCommitted(CommittedRecord record) {
+        CommitPoint parent = isStoreUsable ? store.getLastCommit() : null;
+        if (parent == null || record.offset() > parent.offset()) {
+            applyCommit(record);
+            return;
+        }
+        // The record waits for the publication: a checkpoint of it would hide the gap from the next verification.
+        isAbandoned = true;
+        Fault fault = Fault.createLogDamage(changelog + " has lost " + ChainCheck.describe(parent)
+                + ": its child was written at offset " + record.offset());
+        lostTail = new LostTail(record, Halt.publish(changelog.partition(), fault, context, host));
+    }
+
+    private void applyCommit(CommittedRecord record) {
         isInFlight = false;
         try {
             if (isStoreUsable) {

@@ -1,5 +1,7 @@
 package dev.attest.task;
 
+import org.jspecify.annotations.Nullable;
+
 /** Why a copy halts, and what ends the halt. */
 record Fault(Kind kind, String reason) {
     enum Kind {
@@ -11,5 +13,9 @@ record Fault(Kind kind, String reason) {
         PROCESSOR,
         /** This worker cannot use the copy. It tries again after a backoff, while another worker takes the task. */
         COPY
+    }
+
+    static Fault createLogDamage(@Nullable String finding) {
+        return new Fault(Kind.LOG_DAMAGE, finding + ". The local files are kept; run 'attest recover' for the options");
     }
 }

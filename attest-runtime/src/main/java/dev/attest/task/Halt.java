@@ -20,13 +20,16 @@ final class Halt {
         this.fault = fault;
         this.retryAtMs = retryAtMs;
         this.context = context;
+        publication = fault.kind() == Fault.Kind.LOG_DAMAGE ? publish(partition, fault, context, scheduling) : null;
+    }
+
+    /** Appends the record that stops every copy of the task. */
+    static Request<Long> publish(int partition, Fault fault, TaskContext context, Scheduling scheduling) {
         ControlRecord record = new ControlRecord.Halt(partition, fault.reason());
-        publication = fault.kind() != Fault.Kind.LOG_DAMAGE
-                ? null
-                : new Request<>(
-                        "publish the halt of task " + partition,
-                        scheduling,
-                        () -> context.ownership().writer().append(record));
+        return new Request<>(
+                "publish the halt of task " + partition,
+                scheduling,
+                () -> context.ownership().writer().append(record));
     }
 
     Fault getFault() {

@@ -1,12 +1,12 @@
 package dev.attest.task;
 
-import dev.attest.store.CommitPoint;
-import dev.attest.store.CommitHeader;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
 import dev.attest.control.TaskControl;
 import dev.attest.log.LogException;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,8 @@ final class Retention implements AutoCloseable {
     private boolean isSuperseded(@Nullable CommitHeader lastCommit) {
         copy.open();
         CommitPoint own = copy.getLastCommit();
-        return own == null || (lastCommit != null && lastCommit.sequence() > own.header().sequence());
+        return own == null
+                || (lastCommit != null && lastCommit.sequence() > own.header().sequence());
     }
 
     @Override

@@ -50,6 +50,7 @@ public final class Task {
     private final Backoff claimBackoff = new Backoff(20, 1_000);
     private final Backoff failureBackoff = new Backoff(1_000, 60_000);
     private final Backoff copyBackoff = new Backoff(1_000, 60_000);
+    private final RepeatedFinding lostPositions = new RepeatedFinding();
     private Phase phase;
     private long nextClaimMs = Long.MIN_VALUE;
 
@@ -113,12 +114,11 @@ public final class Task {
         } catch (ProcessingException e) {
             LOGGER.error("Task {}: the processor failed", partition, e);
             next = leave(new Fault(Fault.Kind.PROCESSOR, String.valueOf(e.getMessage())), host);
-        } catch (LogDamageException | PositionLostException e) {
-            next = leave(
-                    new Fault(
-                            Fault.Kind.LOG_DAMAGE,
-                            e.getMessage() + ". The local files are kept; run 'attest recover' for the options"),
-                    host);
+        } catch (LogDamageException e) {
+            next = leave(Fault.createLogDamage(e.getMessage()), host);
+        } catch (PositionLostException e) {
+            boolean isConfirmed = lostPositions.confirmFinding(copy.getLastCommit());
+            next = leave(isConfirmed ? Fault.createLogDamage(e.getMessage()) : null, host);
         } catch (LogException e) {
             next = leave(new Fault(Fault.Kind.COPY, String.valueOf(e.getMessage())), host);
         }
