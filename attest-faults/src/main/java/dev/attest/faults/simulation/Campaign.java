@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import ch.qos.logback.classic.Level;
 import dev.attest.faults.simulation.history.Coverage;
 import java.time.Duration;
 import java.util.Locale;
@@ -11,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +50,7 @@ public final class Campaign implements Callable<Integer> {
         System.exit(new CommandLine(new Campaign()).execute(arguments));
     }
 
-    /** Runs the seeds from {@code firstSeed} on all cores, without the workers' log. */
+    /** Runs the seeds from {@code firstSeed} on all cores. */
     public static Result runSeeds(long firstSeed, long seedCount) {
         Campaign campaign = new Campaign();
         campaign.firstSeed = firstSeed;
@@ -60,15 +58,11 @@ public final class Campaign implements Callable<Integer> {
         return campaign.runCampaign();
     }
 
-    /** Sets how much the simulated workers log. */
-    public static void setLogLevel(Level level) {
-        ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("dev.attest")).setLevel(level);
-    }
-
     @Override
     public Integer call() {
+        System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", seed == null ? "off" : "info");
         if (seed != null) {
-            setLogLevel(Level.INFO);
             new Simulation(seed, System.out::println).run();
             return 0;
         }
@@ -93,7 +87,6 @@ public final class Campaign implements Callable<Integer> {
     }
 
     private Result runCampaign() {
-        setLogLevel(Level.OFF);
         Result result = new Result(new Coverage(), new TreeMap<>());
         AtomicLong startedCount = new AtomicLong();
         Runnable loop = () -> {

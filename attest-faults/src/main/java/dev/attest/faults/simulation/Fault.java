@@ -20,7 +20,7 @@ enum Fault {
     LOST_MESSAGES(2, true, (faults, machine) -> faults.network().loseMessages(machine)),
     SLOW_NETWORK(1, true, (faults, machine) -> faults.network().delayMessages(machine)),
     LEADER_OUTAGE(2, true, (faults, machine) -> faults.network().removeLeaders()),
-    OPEN_CHANGELOG_TRANSACTION(1, true, (faults, machine) -> faults.network().holdChangelogTransaction()),
+    OPEN_CHANGELOG_TRANSACTION(1, false, (faults, machine) -> faults.network().holdChangelogTransaction()),
     CONTROL_COMPACTION(2, true, (faults, machine) -> faults.network().compactControl()),
     CONFLICTING_PLACEMENT(4, true, (faults, machine) -> faults.network().appendConflictingPlacement()),
     DISK_ERROR(2, true, (faults, machine) -> faults.disks().failOperations(machine)),
@@ -50,7 +50,7 @@ enum Fault {
         return weight;
     }
 
-    /** Returns whether every worker keeps a disk with its checkpoints, which the detection of log damage depends on. */
+    /** Returns whether log damage stays detectable: every disk is kept, and no other client refills lost offsets. */
     boolean keepsEvidence() {
         return keepsEvidence;
     }

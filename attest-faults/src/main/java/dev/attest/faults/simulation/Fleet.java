@@ -1,10 +1,10 @@
 package dev.attest.faults.simulation;
 
-import java.util.stream.Collectors;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.worker.WorkerStatus;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -52,7 +52,9 @@ record Fleet(List<Machine> machines) {
     String describeWorkers() {
         return listStatuses().stream()
                 .map(status -> status.id() + (status.fault() == null ? "" : " (" + status.fault() + ")") + " "
-                        + status.report().copies().stream().map(copy -> copy.partition() + "=" + copy.phase()).toList())
+                        + status.report().copies().stream()
+                                .map(copy -> copy.partition() + "=" + copy.phase())
+                                .toList())
                 .collect(Collectors.joining(", "));
     }
 

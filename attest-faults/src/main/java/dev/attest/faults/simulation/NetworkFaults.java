@@ -15,8 +15,6 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Faults between the workers and the brokers, and what other clients and the brokers may do to an intact log. */
 record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedule) {
-    private static final long MAX_SLOW_LATENCY_MS = 2_000;
-
     void partitionWorker(Machine machine) {
         int directions = getScheduler().getRandom().nextInt(1, 4);
         FaultSchedule.applyToProcess(machine, process -> {
@@ -35,7 +33,7 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
 
     void delayMessages(Machine machine) {
         FaultSchedule.applyToProcess(machine, process -> {
-            process.getConnection().setMaxLatencyMs(getScheduler().getRandom().nextLong(MAX_SLOW_LATENCY_MS));
+            process.getConnection().setMaxLatencyMs(schedule.drawDurationMs());
             schedule.undoLater(() -> process.getConnection()
                     .setMaxLatencyMs(environment.scenario().maxLatencyMs()));
         });

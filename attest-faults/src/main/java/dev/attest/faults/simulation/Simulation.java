@@ -144,8 +144,11 @@ public final class Simulation {
 
     /** Returns whether no thread was busy during the period. */
     private boolean runIdlePeriod() {
-        List<SimulatedThread> threads = fleet.listProcesses().stream().flatMap(process -> process.getThreads().stream()).toList();
-        List<Long> stepCounts = threads.stream().map(SimulatedThread::getStepCount).toList();
+        List<SimulatedThread> threads = fleet.listProcesses().stream()
+                .flatMap(process -> process.getThreads().stream())
+                .toList();
+        List<Long> stepCounts =
+                threads.stream().map(SimulatedThread::getStepCount).toList();
         runFor(IDLE_PERIOD_MS);
         return IntStream.range(0, threads.size())
                 .allMatch(index -> threads.get(index).getStepCount() - stepCounts.get(index) <= MAX_IDLE_STEP_COUNT);
@@ -154,7 +157,10 @@ public final class Simulation {
     private void awaitResults() {
         producer.stop();
         producer.appendToAll();
-        await("EveryInputGetsItsResult", RECOVERY_TIMEOUT_MS, () -> history.getUnprocessedCount() == 0 && !producer.hasOpenTransaction());
+        await(
+                "EveryInputGetsItsResult",
+                RECOVERY_TIMEOUT_MS,
+                () -> history.getUnprocessedCount() == 0 && !producer.hasOpenTransaction());
     }
 
     private boolean isFullyPlaced() {
@@ -180,7 +186,10 @@ public final class Simulation {
         await("LogDamageHalts", RECOVERY_TIMEOUT_MS, () -> partitions.stream().allMatch(this::isHalted));
         fleet.crashAll(true);
         runFor(scenario.maxFaultDurationMs());
-        await("HaltSurvivesRestart", RECOVERY_TIMEOUT_MS, () -> partitions.stream().allMatch(this::isHalted));
+        await(
+                "HaltSurvivesRestart",
+                RECOVERY_TIMEOUT_MS,
+                () -> partitions.stream().allMatch(this::isHalted));
     }
 
     private boolean isEveryCommitDurable() {

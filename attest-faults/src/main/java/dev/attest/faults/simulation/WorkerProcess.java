@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.task.PhaseName;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.runtime.Loop;
@@ -8,6 +7,7 @@ import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
+import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedConnection;
 import dev.attest.testkit.simulation.SimulatedCrash;
 import dev.attest.testkit.simulation.SimulatedFileSystem;
@@ -117,7 +117,9 @@ final class WorkerProcess {
     void crash(boolean isPowerLoss) {
         if (isAlive) {
             endProcess();
-            if (worker != null && worker.getStatus().report().copies().stream().anyMatch(copy -> copy.phase() == PhaseName.RUNNING)) {
+            if (worker != null
+                    && worker.getStatus().report().copies().stream()
+                            .anyMatch(copy -> copy.phase() == PhaseName.RUNNING)) {
                 environment.recorder().note("crash with a running task", name);
             }
             if (isPowerLoss) {
@@ -172,7 +174,9 @@ final class WorkerProcess {
         if (fileSystem.isKilled()) {
             return;
         }
-        if (failure instanceof StoreException && observer.hasHadDiskFault() && (worker == null || !worker.getStatus().hasJoined())) {
+        if (failure instanceof StoreException
+                && observer.hasHadDiskFault()
+                && (worker == null || !worker.getStatus().hasJoined())) {
             environment.recorder().note("start-up failed", name + ": " + failure.getMessage());
             endProcess();
             onExit.run();
@@ -184,11 +188,7 @@ final class WorkerProcess {
     private long startWorker(WorkerSettings settings) {
         SplittableRandom random = environment.scheduler().getRandom().split();
         directory = StateDirectories.open(
-                    fileSystem,
-                    StateDisk.DIRECTORY,
-                    environment.scenario().storeOptions(),
-                    this::addJob,
-                    random.split());
+                fileSystem, StateDisk.DIRECTORY, environment.scenario().storeOptions(), this::addJob, random.split());
         Worker started = new Worker(
                 settings,
                 environment.workload().getProgram(),
