@@ -3,6 +3,9 @@ package dev.attest.store.set;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
@@ -16,26 +19,19 @@ final class BloomFilter {
     static final int WORDS_PER_LINE = 8;
     static final int LINE_BYTES = 8 * WORDS_PER_LINE;
     static final int LINES_PER_BLOCK = BlockFile.PAYLOAD_BYTES / LINE_BYTES;
+    static final int SELECTOR_BITS_PER_WORD = 6;
 
     private static final int ENTRIES_PER_LINE = 32;
     private static final int BLOCKS_PER_READ = 16;
-    /** Keeps each array below 4 MiB, so that a fragmented heap can hold it. */
-    private static final int LINES_PER_SEGMENT = 1024 * LINES_PER_BLOCK;
-    /** With the 16-byte array header, aligns the lines of an array that starts a heap region to cache lines. */
-    private static final int PADDING_WORDS = 6;
 
     private final int lineCount;
     private final int wordCount;
-    private final long[][] segments;
+    private final long[] words;
 
     private BloomFilter(int lineCount, int wordCount) {
         this.lineCount = lineCount;
         this.wordCount = wordCount;
-        segments = new long[(lineCount - 1) / LINES_PER_SEGMENT + 1][];
-        for (int index = 0; index < segments.length; index++) {
-            int segmentLineCount = Math.min(LINES_PER_SEGMENT, lineCount - index * LINES_PER_SEGMENT);
-            segments[index] = new long[PADDING_WORDS + segmentLineCount * wordCount];
-        }
+        words = new long[Math.multiplyExact(lineCount, wordCount)];
     }
 
     static BloomFilter forEntryCount(long entryCount) {
@@ -63,11 +59,15 @@ final class BloomFilter {
         file.readBlock((long) layout.dataBlockCount() + line / LINES_PER_BLOCK, block);
         long selector = getSelector(hash);
         long result = 1;
-        for (int word = 0; word < WORDS_PER_LINE; word++) {
-            result &=
-                    Bytes.getLong(block, line % LINES_PER_BLOCK * LINE_BYTES + 8 * word) >>> (selector >>> (6 * word));
+        for (int word = 0; word < WORDS_PER_LINE; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
+            result &= Bytes.getLong(block, line % LINES_PER_BLOCK * LINE_BYTES + 8 * word) >>> selector;
         }
         return result != 0;
+    }
+
+    /** Returns the bit index for each word, from the lowest bits up. */
+    static long getSelector(long hash) {
+        return (hash * 0x9E3779B97F4A7C15L) >>> 16;
     }
 
     int getLineCount() {
@@ -78,47 +78,39 @@ final class BloomFilter {
         return wordCount;
     }
 
+    long[] getWords() {
+        return words;
+    }
+
+    /** Returns the index in {@link #getWords} of the line of {@code hash}. */
+    int getOffset(long hash) {
+        return getLine(hash, lineCount) * wordCount;
+    }
+
     /** Adds to a filter that has all words. */
     void addHash(long hash) {
-        int line = getLine(hash, lineCount);
-        long[] words = getSegment(line);
-        int offset = getOffset(line);
+        int offset = getOffset(hash);
         long selector = getSelector(hash);
         for (int word = 0; word < WORDS_PER_LINE; word++) {
-            words[offset + word] |= 1L << (selector >>> (6 * word));
+            words[offset + word] |= 1L << (selector >>> (SELECTOR_BITS_PER_WORD * word));
         }
     }
 
-    /** Returns the first word of the line of {@code hash}. Consecutive calls overlap their cache misses. */
-    long loadFirstWord(long hash) {
-        int line = getLine(hash, lineCount);
-        return getSegment(line)[getOffset(line)];
-    }
-
-    /** Returns 1 if the result of {@link #loadFirstWord} has the bit of {@code hash}, and otherwise 0. */
-    static int testFirstWord(long firstWord, long hash) {
-        return (int) (firstWord >>> getSelector(hash)) & 1;
-    }
-
-    /** Returns 1 if all words in memory have the bits of {@code hash}, and otherwise 0, without a branch on them. */
-    int testAllWords(long hash) {
-        int line = getLine(hash, lineCount);
-        long[] words = getSegment(line);
-        int offset = getOffset(line);
+    boolean mayContain(long hash) {
+        int offset = getOffset(hash);
         long selector = getSelector(hash);
         long result = 1;
-        for (int word = 0; word < wordCount; word++, selector >>>= 6) {
+        for (int word = 0; word < wordCount; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
             result &= words[offset + word] >>> selector;
         }
-        return (int) result;
+        return result != 0;
     }
 
     /** Returns a filter with the first {@code newWordCount} words of each line. */
     BloomFilter truncateLines(int newWordCount) {
         BloomFilter result = new BloomFilter(lineCount, newWordCount);
         for (int line = 0; line < lineCount; line++) {
-            System.arraycopy(
-                    getSegment(line), getOffset(line), result.getSegment(line), result.getOffset(line), newWordCount);
+            System.arraycopy(words, line * wordCount, result.words, line * newWordCount, newWordCount);
         }
         return result;
     }
@@ -126,13 +118,9 @@ final class BloomFilter {
     /** Writes a filter that has all words, from a block boundary. */
     void writeTo(BlockFileWriter output) {
         byte[] block = new byte[BlockFile.PAYLOAD_BYTES];
-        for (int firstLine = 0; firstLine < lineCount; firstLine += LINES_PER_BLOCK) {
-            long[] words = getSegment(firstLine);
-            int offset = getOffset(firstLine);
-            int blockWordCount = Math.min(LINES_PER_BLOCK, lineCount - firstLine) * WORDS_PER_LINE;
-            for (int word = 0; word < blockWordCount; word++) {
-                Bytes.putLong(block, 8 * word, words[offset + word]);
-            }
+        for (int offset = 0; offset < words.length; offset += LINES_PER_BLOCK * WORDS_PER_LINE) {
+            int blockWordCount = Math.min(LINES_PER_BLOCK * WORDS_PER_LINE, words.length - offset);
+            wrapWords(block, 0).put(words, offset, blockWordCount);
             Arrays.fill(block, 8 * blockWordCount, block.length, (byte) 0);
             output.write(block, 0, block.length);
         }
@@ -140,30 +128,25 @@ final class BloomFilter {
 
     private void decodeBlock(int block, byte[] buffer, int bufferOffset) {
         int firstLine = block * LINES_PER_BLOCK;
-        long[] words = getSegment(firstLine);
-        int offset = getOffset(firstLine);
-        for (int line = 0; line < Math.min(LINES_PER_BLOCK, lineCount - firstLine); line++) {
-            for (int word = 0; word < wordCount; word++) {
-                words[offset++] = Bytes.getLong(buffer, bufferOffset + line * LINE_BYTES + 8 * word);
-            }
+        int blockLineCount = Math.min(LINES_PER_BLOCK, lineCount - firstLine);
+        LongBuffer source = wrapWords(buffer, bufferOffset);
+        if (wordCount == WORDS_PER_LINE) {
+            source.get(words, firstLine * wordCount, blockLineCount * wordCount);
+            return;
+        }
+        for (int line = 0; line < blockLineCount; line++) {
+            source.get(line * WORDS_PER_LINE, words, (firstLine + line) * wordCount, wordCount);
         }
     }
 
-    private long[] getSegment(int line) {
-        return segments[line / LINES_PER_SEGMENT];
-    }
-
-    private int getOffset(int line) {
-        return PADDING_WORDS + line % LINES_PER_SEGMENT * wordCount;
+    private static LongBuffer wrapWords(byte[] array, int offset) {
+        return ByteBuffer.wrap(array, offset, LINES_PER_BLOCK * LINE_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer();
     }
 
     /** Ascends with the hash prefix, so that a run fills its filter sequentially. */
     private static int getLine(long hash, int lineCount) {
         return (int) (((hash >>> 32) * lineCount) >>> 32);
-    }
-
-    /** Returns 6 bits for each word. */
-    private static long getSelector(long hash) {
-        return (hash * 0x9E3779B97F4A7C15L) >>> 16;
     }
 }

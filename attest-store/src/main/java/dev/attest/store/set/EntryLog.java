@@ -12,20 +12,31 @@ import java.util.Arrays;
  * </pre>
  */
 final class EntryLog {
-    private static final int HEADER_BYTES = 12;
+    static final int HEADER_BYTES = 12;
 
     private final PairHasher hasher;
-    private final KeyDictionary keys = new KeyDictionary();
-    private byte[] array;
+    private final KeyDictionary keys;
+    private final int expectedLength;
+    private byte[] array = Bytes.EMPTY;
     private int length;
     private int entryCount;
     private long digest;
     private long minStamp = SetState.MAX_STAMP;
     private long maxStamp = SetState.NO_STAMP;
 
-    EntryLog(PairHasher hasher, int expectedBytes) {
+    EntryLog(PairHasher hasher) {
+        this(hasher, new KeyDictionary(), 0);
+    }
+
+    private EntryLog(PairHasher hasher, KeyDictionary keys, int expectedLength) {
         this.hasher = hasher;
-        array = new byte[expectedBytes];
+        this.keys = keys;
+        this.expectedLength = expectedLength;
+    }
+
+    /** Returns an empty log that allocates room for as much as this one holds, once it has an entry. */
+    EntryLog createSuccessor() {
+        return new EntryLog(hasher, new KeyDictionary(keys.getKeyCount()), length + length / 16);
     }
 
     /** Appends an entry and returns its offset. */
@@ -33,7 +44,7 @@ final class EntryLog {
         int offset = length;
         length = Math.addExact(offset, HEADER_BYTES + Members.getLength(shape));
         if (length > array.length) {
-            array = Arrays.copyOf(array, Math.max(length, array.length + array.length / 2 + 256));
+            array = Arrays.copyOf(array, Math.max(expectedLength, length + length / 2));
         }
         Bytes.putLong(array, offset, stamp << 16 | shape);
         Bytes.putInt(array, offset + 8, keyCode);
@@ -78,8 +89,8 @@ final class EntryLog {
         return maxStamp;
     }
 
-    long getHeapBytes() {
-        return array.length + keys.getHeapBytes();
+    long getUsedBytes() {
+        return length + keys.getUsedBytes();
     }
 
     long getStamp(int offset) {

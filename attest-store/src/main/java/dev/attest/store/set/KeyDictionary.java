@@ -15,6 +15,16 @@ final class KeyDictionary {
     private int[] slots = new int[4];
 
     private int keyCount;
+    private final int expectedKeyCount;
+
+    KeyDictionary() {
+        this(0);
+    }
+
+    /** Allocates room for {@code expectedKeyCount} keys when it first grows. */
+    KeyDictionary(int expectedKeyCount) {
+        this.expectedKeyCount = expectedKeyCount;
+    }
 
     int getKeyCount() {
         return keyCount;
@@ -41,12 +51,12 @@ final class KeyDictionary {
         return hashes[code];
     }
 
-    long getHeapBytes() {
-        return keys.getArray().length + 20L * hashes.length;
+    long getUsedBytes() {
+        return keys.getLength() + 24L * keyCount;
     }
 
     boolean isKey(int code, byte[] array, int offset, int length) {
-        return Arrays.equals(keys.getArray(), offsets[code], offsets[code + 1], array, offset, offset + length);
+        return getLength(code) == length && Members.areEqual(length, keys.getArray(), offsets[code], array, offset);
     }
 
     /** Returns the code of the key, or {@link #ABSENT}. */
@@ -91,9 +101,10 @@ final class KeyDictionary {
     }
 
     private void growArrays() {
-        hashes = Arrays.copyOf(hashes, 2 * keyCount);
-        offsets = Arrays.copyOf(offsets, 2 * keyCount + 1);
-        slots = new int[4 * keyCount];
+        int capacity = 2 * Integer.highestOneBit(Math.max(keyCount, expectedKeyCount));
+        hashes = Arrays.copyOf(hashes, capacity);
+        offsets = Arrays.copyOf(offsets, capacity + 1);
+        slots = new int[2 * capacity];
         for (int code = 0; code < keyCount; code++) {
             insertCode(code);
         }

@@ -55,6 +55,11 @@ final class Members {
     }
 
     static boolean areEqual(int length, byte[] left, int leftOffset, byte[] right, int rightOffset) {
+        if (length >= 8 && length <= 16) {
+            long head = Bytes.getLong(left, leftOffset) ^ Bytes.getLong(right, rightOffset);
+            long tail = Bytes.getLong(left, leftOffset + length - 8) ^ Bytes.getLong(right, rightOffset + length - 8);
+            return (head | tail) == 0;
+        }
         return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
     }
 

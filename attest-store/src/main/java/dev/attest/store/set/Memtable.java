@@ -3,142 +3,187 @@ package dev.attest.store.set;
 /**
  * An {@link EntryLog} with a hash index of each pair's newest entry. It serves as an uncommitted layer and as committed
  * data that awaits a flush. The index catches up at the next lookup, so a standby or a rebuild never builds it.
+ *
+ * <p>The index has groups of 8 slots, probed linearly. A group's 8 tags, each a nonzero hash byte or 0 for a free slot,
+ * are one word, so the lookup of an absent pair is usually one load and no mispredicted branch.
  */
 final class Memtable {
     /** The number of independent loads that precede their use, so that their cache misses overlap. */
-    private static final int CHUNK_SIZE = 64;
+    private static final int CHUNK_SIZE = 128;
 
-    private static final int MIN_SLOT_COUNT = 8;
+    private static final int GROUP_SIZE = 8;
+    private static final int MAX_ENTRIES_PER_GROUP = 5;
+    /** The larger of the index and the arrays that a flush sorts. */
+    private static final int INDEX_BYTES_PER_ENTRY = 16;
+
+    private static final long ONES = 0x0101010101010101L;
+    private static final long LOW_BITS = 0x7F * ONES;
 
     private final EntryLog log;
-    /** Linear probing, at most half full. A slot is 0, or the low 32 hash bits and then the entry offset plus 1. */
-    private long[] slots = new long[MIN_SLOT_COUNT];
-
+    private final int expectedEntryCount;
+    private long[] tags = new long[0];
+    private int[] offsets = new int[0];
     private int indexedLength;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of loadSlots.
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of loadGroups.
     private long loadedSum;
 
-    Memtable(PairHasher hasher, int expectedBytes) {
-        log = new EntryLog(hasher, expectedBytes);
+    Memtable(PairHasher hasher) {
+        this(new EntryLog(hasher), 0);
+    }
+
+    private Memtable(EntryLog log, int expectedEntryCount) {
+        this.log = log;
+        this.expectedEntryCount = expectedEntryCount;
+    }
+
+    /** Returns an empty memtable that allocates room for as much as this one holds, once it has an entry. */
+    Memtable createSuccessor() {
+        return new Memtable(log.createSuccessor(), log.getEntryCount());
     }
 
     EntryLog getLog() {
         return log;
     }
 
-    /** Includes the index, or the arrays that a flush sorts, whether or not they exist yet. */
-    long getHeapBytes() {
-        return log.getEntryCount() == 0
-                ? 0
-                : log.getHeapBytes() + Math.max(8L * slots.length, 16L * log.getEntryCount());
+    long getUsedBytes() {
+        return log.getUsedBytes() + (long) INDEX_BYTES_PER_ENTRY * log.getEntryCount();
     }
 
     void addPair(PairBatch pairs, int index, long stamp) {
-        updateIndex();
         byte[] key = pairs.getKey(index);
         long hash = pairs.getHashes()[index];
         int keyCode = log.getKeys().findOrAddKey(pairs.getKeyHash(index), key, 0, key.length);
         int offset = log.appendEntry(
                 hash, stamp, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
-        reserveSlots();
-        insertEntry(hash, offset);
-        indexedLength = log.getLength();
+        if (indexedLength == offset && hasCapacity()) {
+            insertEntry(hash, offset);
+            indexedLength = log.getLength();
+        }
     }
 
     /** Returns the newest stamp of a pair, or {@link SetState#NO_STAMP}. */
     long findStamp(PairBatch pairs, int index) {
-        updateIndex();
-        long hash = pairs.getHashes()[index];
-        for (int slot = getHomeSlot((int) hash); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-            int offset = (int) slots[slot] - 1;
-            if ((int) (slots[slot] >>> 32) == (int) hash && log.isPair(offset, pairs, index)) {
-                return log.getStamp(offset);
-            }
-        }
-        return SetState.NO_STAMP;
+        return updateIndex() ? searchGroups(pairs, index) : SetState.NO_STAMP;
     }
 
     /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
     void findStamps(PairBatch pairs, int from, int to) {
-        if (log.getEntryCount() == 0) {
+        if (!updateIndex()) {
             return;
         }
-        updateIndex();
         for (int start = from; start < to; start += CHUNK_SIZE) {
             int end = Math.min(to, start + CHUNK_SIZE);
-            loadSlots(pairs.getHashes(), start, end);
+            loadGroups(pairs.getHashes(), start, end);
             for (int index = start; index < end; index++) {
-                pairs.raiseStamp(index, findStamp(pairs, index));
+                pairs.raiseStamp(index, searchGroups(pairs, index));
             }
         }
     }
 
-    private void updateIndex() {
+    private long searchGroups(PairBatch pairs, int index) {
+        long hash = pairs.getHashes()[index];
+        for (int group = getHomeGroup(hash); ; group = getNextGroup(group)) {
+            for (long matches = matchTags(group, getTag(hash)); matches != 0; matches &= matches - 1) {
+                int offset = offsets[getFirstSlot(group, matches)];
+                if (log.isPair(offset, pairs, index)) {
+                    return log.getStamp(offset);
+                }
+            }
+            if (matchTags(group, 0) != 0) {
+                return SetState.NO_STAMP;
+            }
+        }
+    }
+
+    /** Returns whether there is an entry. */
+    private boolean updateIndex() {
         if (indexedLength < log.getLength()) {
             indexNewEntries();
         }
+        return indexedLength > 0;
     }
 
     private void indexNewEntries() {
-        reserveSlots();
-        long[] hashes = new long[CHUNK_SIZE];
+        if (!hasCapacity()) {
+            int entryCount = log.getEntryCount();
+            int capacity =
+                    entryCount < expectedEntryCount ? expectedEntryCount + expectedEntryCount / 4 : 2 * entryCount;
+            tags = new long[capacity / MAX_ENTRIES_PER_GROUP + 1];
+            offsets = new int[tags.length * GROUP_SIZE];
+            indexedLength = 0;
+        }
+        long[] hashes = new long[Math.min(CHUNK_SIZE, (log.getLength() - indexedLength) / EntryLog.HEADER_BYTES)];
         while (indexedLength < log.getLength()) {
-            int count = 0;
-            for (int offset = indexedLength;
-                    count < CHUNK_SIZE && offset < log.getLength();
-                    offset = log.getNextOffset(offset)) {
-                hashes[count++] = log.computeHash(offset);
-            }
-            loadSlots(hashes, 0, count);
-            for (int index = 0; index < count; index++) {
-                insertEntry(hashes[index], indexedLength);
-                indexedLength = log.getNextOffset(indexedLength);
-            }
+            indexChunk(hashes);
         }
     }
 
-    private void loadSlots(long[] hashes, int from, int to) {
+    private void indexChunk(long[] hashes) {
+        int count = 0;
+        for (int offset = indexedLength;
+                count < hashes.length && offset < log.getLength();
+                offset = log.getNextOffset(offset)) {
+            hashes[count++] = log.computeHash(offset);
+        }
+        loadGroups(hashes, 0, count);
+        for (int index = 0; index < count; index++) {
+            insertEntry(hashes[index], indexedLength);
+            indexedLength = log.getNextOffset(indexedLength);
+        }
+    }
+
+    private void loadGroups(long[] hashes, int from, int to) {
         long sum = 0;
         for (int index = from; index < to; index++) {
-            sum += slots[getHomeSlot((int) hashes[index])];
+            sum += tags[getHomeGroup(hashes[index])];
         }
         loadedSum = sum;
     }
 
     private void insertEntry(long hash, int offset) {
-        int slot = getHomeSlot((int) hash);
-        for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-            int otherOffset = (int) slots[slot] - 1;
-            if ((int) (slots[slot] >>> 32) == (int) hash && log.isSamePair(offset, otherOffset)) {
-                if (log.getStamp(otherOffset) >= log.getStamp(offset)) {
+        long tag = getTag(hash);
+        for (int group = getHomeGroup(hash); ; group = getNextGroup(group)) {
+            for (long matches = matchTags(group, tag); matches != 0; matches &= matches - 1) {
+                int slot = getFirstSlot(group, matches);
+                if (log.isSamePair(offset, offsets[slot])) {
+                    offsets[slot] = log.getStamp(offset) > log.getStamp(offsets[slot]) ? offset : offsets[slot];
                     return;
                 }
-                break;
+            }
+            long freeSlots = matchTags(group, 0);
+            if (freeSlots != 0) {
+                tags[group] |= tag << (Long.numberOfTrailingZeros(freeSlots) - 7);
+                offsets[getFirstSlot(group, freeSlots)] = offset;
+                return;
             }
         }
-        slots[slot] = hash << 32 | (offset + 1);
     }
 
-    private void reserveSlots() {
-        if (2 * log.getEntryCount() <= slots.length) {
-            return;
-        }
-        long[] oldSlots = slots;
-        slots = new long[4 * Integer.highestOneBit(log.getEntryCount())];
-        for (long value : oldSlots) {
-            if (value != 0) {
-                int slot = getHomeSlot((int) (value >>> 32));
-                while (slots[slot] != 0) {
-                    slot = (slot + 1) & (slots.length - 1);
-                }
-                slots[slot] = value;
-            }
-        }
+    private boolean hasCapacity() {
+        return log.getEntryCount() <= MAX_ENTRIES_PER_GROUP * tags.length;
+    }
+
+    /** Returns the highest bit of each byte of the group's tags that equals {@code tag}. */
+    private long matchTags(int group, long tag) {
+        long difference = tags[group] ^ (tag * ONES);
+        return ~(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
+    }
+
+    private static int getFirstSlot(int group, long matches) {
+        return group * GROUP_SIZE + (Long.numberOfTrailingZeros(matches) >>> 3);
+    }
+
+    private static long getTag(long hash) {
+        return Math.max(1, (int) hash & 0xFF);
     }
 
     /** Uses the low hash bits, because entries can arrive in the order of the high bits. */
-    private int getHomeSlot(int lowHash) {
-        return (int) ((Integer.toUnsignedLong(lowHash) * slots.length) >>> 32);
+    private int getHomeGroup(long hash) {
+        return (int) (((hash & 0xFFFF_FFFFL) * tags.length) >>> 32);
+    }
+
+    private int getNextGroup(int group) {
+        return group + 1 == tags.length ? 0 : group + 1;
     }
 }

@@ -1,31 +1,25 @@
 package dev.attest.store.set;
 
+import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
 /** Pairs to look up, packed and hashed once, with the newest stamp found so far for each. */
 final class PairBatch {
     private final PairHasher hasher;
-    private byte[][] keys;
-    private byte[][] members;
-    private long[] keyHashes;
-    private long[] hashes;
-    private long[] stamps;
-    private int[] shapes;
-    private int[] offsets;
-    private byte[] packedMembers;
+    private byte[][] keys = {};
+    private byte[][] members = {};
+    private long[] keyHashes = {};
+    private long[] hashes = {};
+    private long[] stamps = {};
+    private int[] shapes = {};
+    private int[] offsets = {};
+    private byte[] packedMembers = {};
     private int packedLength;
     private int size;
+    private int expectedSize;
 
-    PairBatch(PairHasher hasher, int capacity) {
+    PairBatch(PairHasher hasher) {
         this.hasher = hasher;
-        keys = new byte[capacity][];
-        members = new byte[capacity][];
-        keyHashes = new long[capacity];
-        hashes = new long[capacity];
-        stamps = new long[capacity];
-        shapes = new int[capacity];
-        offsets = new int[capacity];
-        packedMembers = new byte[capacity * Members.UUID_BYTES + 32];
     }
 
     /** Throws {@link IllegalArgumentException} if the pair is longer than {@link Members#MAX_PAIR_BYTES}. */
@@ -35,10 +29,11 @@ final class PairBatch {
                     .formatted(Members.MAX_PAIR_BYTES, key.length, member.length));
         }
         if (size == hashes.length) {
-            growArrays();
+            resizeArrays(Math.max(expectedSize, 2 * size + 1));
         }
         if (packedLength + member.length > packedMembers.length) {
-            packedMembers = Arrays.copyOf(packedMembers, 2 * (packedLength + member.length));
+            packedMembers = Arrays.copyOf(
+                    packedMembers, Math.max(2 * packedLength, hashes.length * Members.UUID_BYTES) + member.length);
         }
         int shape = Members.pack(member, packedMembers, packedLength);
         long keyHash = hasher.hashKey(key, 0, key.length);
@@ -58,6 +53,16 @@ final class PairBatch {
     void clear() {
         size = 0;
         packedLength = 0;
+    }
+
+    /** Clears the batch and frees its memory, so that an idle task keeps none. */
+    void releaseArrays() {
+        if (size > 0) {
+            expectedSize = size;
+            clear();
+            resizeArrays(0);
+            packedMembers = Bytes.EMPTY;
+        }
     }
 
     int getSize() {
@@ -109,8 +114,7 @@ final class PairBatch {
         stamps[index] = Math.max(stamps[index], stamp);
     }
 
-    private void growArrays() {
-        int capacity = 2 * size + 1;
+    private void resizeArrays(int capacity) {
         keys = Arrays.copyOf(keys, capacity);
         members = Arrays.copyOf(members, capacity);
         keyHashes = Arrays.copyOf(keyHashes, capacity);

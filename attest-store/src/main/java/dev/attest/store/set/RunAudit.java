@@ -24,7 +24,7 @@ final class RunAudit {
         for (int previousBlock = -1; entry.advance(); previousBlock = entry.getBlockIndex()) {
             int block = entry.getBlockIndex();
             if ((block != previousBlock && prefixes[block] != PairHasher.getPrefix(entry.hash))
-                    || filter.testAllWords(entry.hash) == 0
+                    || !filter.mayContain(entry.hash)
                     || entry.stamp > layout.maxStamp()) {
                 throw new CorruptionException(
                         "an entry in block %d of %s contradicts the index, filter or maxStamp".formatted(block, name));

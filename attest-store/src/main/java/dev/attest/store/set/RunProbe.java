@@ -6,8 +6,6 @@ import java.util.List;
 
 /** Looks up a batch of pairs in runs: first all filters in memory, then the reads that remain, together. */
 final class RunProbe {
-    private static final int CHUNK_SIZE = 128;
-
     private final List<Run> runs;
     private final PairBatch pairs;
     /** Each value is a run index and then a pair index. */
@@ -23,45 +21,22 @@ final class RunProbe {
     /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
     static void findStamps(List<Run> runs, PairBatch pairs, int from, int to, FileSystem fileSystem) {
         RunProbe probe = new RunProbe(runs, pairs);
-        long[] firstWords = new long[Math.min(CHUNK_SIZE, to - from)];
-        int[] survivors = new int[firstWords.length];
-        for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-            BloomFilter filter = runs.get(runIndex).getFilter();
-            if (filter == null) {
-                for (int index = from; index < to; index++) {
-                    probe.addCandidate(runIndex, index);
-                }
-                continue;
-            }
-            for (int start = from; start < to; start += CHUNK_SIZE) {
-                int count = testChunk(
-                        filter, pairs.getHashes(), start, Math.min(CHUNK_SIZE, to - start), firstWords, survivors);
-                for (int index = 0; index < count; index++) {
-                    probe.addCandidate(runIndex, survivors[index]);
-                }
-            }
+        FilterProbe filterProbe = new FilterProbe(pairs.getHashes(), Math.min(FilterProbe.MAX_CHUNK_SIZE, to - from));
+        for (int start = from; start < to; start += FilterProbe.MAX_CHUNK_SIZE) {
+            probe.findCandidates(filterProbe, start, Math.min(FilterProbe.MAX_CHUNK_SIZE, to - start));
         }
         probe.readCandidates(fileSystem);
     }
 
-    /** Writes the indexes of the hashes that pass to {@code survivors} and returns their number. */
-    private static int testChunk(
-            BloomFilter filter, long[] hashes, int start, int size, long[] firstWords, int[] survivors) {
-        for (int index = 0; index < size; index++) {
-            firstWords[index] = filter.loadFirstWord(hashes[start + index]);
+    private void findCandidates(FilterProbe filterProbe, int start, int size) {
+        filterProbe.selectChunk(start, size);
+        for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
+            BloomFilter filter = runs.get(runIndex).getFilter();
+            int count = filter == null ? size : filterProbe.testFilter(filter);
+            for (int index = 0; index < count; index++) {
+                addCandidate(runIndex, filter == null ? start + index : filterProbe.getSurvivor(index));
+            }
         }
-        int firstCount = 0;
-        for (int index = 0; index < size; index++) {
-            survivors[firstCount] = start + index;
-            firstCount += BloomFilter.testFirstWord(firstWords[index], hashes[start + index]);
-        }
-        int count = 0;
-        for (int index = 0; index < firstCount; index++) {
-            int survivor = survivors[index];
-            survivors[count] = survivor;
-            count += filter.testAllWords(hashes[survivor]);
-        }
-        return count;
     }
 
     private void addCandidate(int runIndex, int pairIndex) {

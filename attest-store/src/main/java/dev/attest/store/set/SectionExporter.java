@@ -18,7 +18,7 @@ final class SectionExporter {
         this.targetBytes = targetBytes;
         this.sections = sections;
         inserted = finalState.inserted().minus(exported);
-        pending = new EntryLog(hasher, 0);
+        pending = new EntryLog(hasher);
     }
 
     void exportEntries(EntryCursor entry) {
@@ -39,6 +39,6 @@ final class SectionExporter {
         SectionCodec.writeSection(
                 new SetState(inserted, finalState.expiryFloor(), finalState.windowSeconds()), pending, section);
         sections.accept(section.toByteArray());
-        pending = new EntryLog(pending.getHasher(), 0);
+        pending = pending.createSuccessor();
     }
 }

@@ -20,7 +20,7 @@ final class SetBuffer implements WindowedSetBuffer {
     /** The state after the sealed layer, or else the committed state. */
     private SetState state;
 
-    private PairBatch announced;
+    private final PairBatch announced;
     /** The index after the last announced pair that was looked up. */
     private int cursor;
     /** Up to this index, announced pairs have their newest stamp below the open layer. */
@@ -33,15 +33,15 @@ final class SetBuffer implements WindowedSetBuffer {
         this.hasher = hasher;
         this.state = state;
         this.windowSeconds = windowSeconds;
-        unannounced = new PairBatch(hasher, 1);
-        announced = new PairBatch(hasher, 0);
-        openLayer = new Memtable(hasher, 0);
+        unannounced = new PairBatch(hasher);
+        announced = new PairBatch(hasher);
+        openLayer = new Memtable(hasher);
     }
 
     @Override
     public void prefetch(byte[] key, byte[] member) {
         if (hasLookups || announced.getSize() == MAX_BATCH_SIZE) {
-            startBatch(announced.getSize());
+            startBatch();
         }
         if (!PairBatch.isTooLong(key, member)) {
             announced.addPair(key, member);
@@ -83,11 +83,11 @@ final class SetBuffer implements WindowedSetBuffer {
     }
 
     long getOpenBytes() {
-        return openLayer.getHeapBytes();
+        return openLayer.getUsedBytes();
     }
 
     void discardOpenLayer() {
-        openLayer = new Memtable(hasher, 0);
+        openLayer = new Memtable(hasher);
     }
 
     /** Writes the section of the open layer and returns the state after it. */
@@ -99,11 +99,12 @@ final class SetBuffer implements WindowedSetBuffer {
                 windowSeconds);
         SectionCodec.writeSection(state, entries, section);
         sealedLayer = openLayer;
-        openLayer = new Memtable(hasher, 0);
+        openLayer = openLayer.createSuccessor();
         // The stamps of the batch lack the entries that just left the open layer.
         probedCount = 0;
         if (cursor == announced.getSize()) {
-            startBatch(0);
+            announced.releaseArrays();
+            startBatch();
         }
         return state;
     }
@@ -143,9 +144,8 @@ final class SetBuffer implements WindowedSetBuffer {
         }
     }
 
-    /** Allocates new arrays: storing references in young arrays is cheaper, and an idle task keeps nothing. */
-    private void startBatch(int capacity) {
-        announced = new PairBatch(hasher, capacity);
+    private void startBatch() {
+        announced.clear();
         cursor = 0;
         probedCount = 0;
         hasLookups = false;

@@ -46,7 +46,7 @@ final class SetTable implements WindowedSetTable {
         subject = "windowed set " + context.name();
         mergePolicy = MergePolicy.forOptions(context.options());
         runs = new RunSet(context.indexMemory());
-        memtable = new Memtable(hasher, 0);
+        memtable = new Memtable(hasher);
     }
 
     void readManifest(ByteReader section, List<BlockFile> files) {
@@ -131,7 +131,7 @@ final class SetTable implements WindowedSetTable {
     @Override
     public WindowedSetReader getCommittedReader() {
         return (key, member, streamTimeSeconds) -> {
-            PairBatch pair = new PairBatch(hasher, 1);
+            PairBatch pair = new PairBatch(hasher);
             pair.addPair(key, member);
             findStamps(pair, 0, 1);
             return pair.getStamp(0) >= state.getMinLiveStamp(streamTimeSeconds, state.windowSeconds());
@@ -150,7 +150,7 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public long getMemtableBytes() {
-        return memtable.getHeapBytes();
+        return memtable.getUsedBytes();
     }
 
     @Override
@@ -161,7 +161,7 @@ final class SetTable implements WindowedSetTable {
         Tally consumed = log.getTally().plus(skipped);
         skipped = Tally.ZERO;
         frozenMemtable = memtable;
-        memtable = new Memtable(hasher, 0);
+        memtable = memtable.createSuccessor();
         long expiryFloor = state.expiryFloor();
         return new RunJob(
                 log.getLength(),

@@ -40,7 +40,7 @@ class MembersTest {
 
     @Test
     void hashAndDigestTermAreThoseOfTheStoredFormat() {
-        PairBatch pair = new PairBatch(PairHasher.FULL, 1);
+        PairBatch pair = new PairBatch(PairHasher.FULL);
         pair.addPair("merchant".getBytes(US_ASCII), UUID_TEXT.getBytes(US_ASCII));
 
         assertThat(PairHasher.getDigestTerm(pair.getHashes()[0], 1_800_000_000)).isEqualTo(5179815266156982665L);

@@ -1,0 +1,70 @@
+package dev.attest.store.set;
+
+/**
+ * Tests a chunk of hashes against filters. Each step is a short loop without a branch on filter content, and the loads
+ * have a loop of their own, so that the processor overlaps as many cache misses as it can.
+ */
+final class FilterProbe {
+    static final int MAX_CHUNK_SIZE = 256;
+
+    private final long[] hashes;
+    private final long[] selectors;
+    private final int[] offsets;
+    private final long[] firstWords;
+    private final int[] survivors;
+    private int start;
+    private int size;
+
+    FilterProbe(long[] hashes, int maxChunkSize) {
+        this.hashes = hashes;
+        selectors = new long[maxChunkSize];
+        offsets = new int[maxChunkSize];
+        firstWords = new long[maxChunkSize];
+        survivors = new int[maxChunkSize];
+    }
+
+    void selectChunk(int chunkStart, int chunkSize) {
+        start = chunkStart;
+        size = chunkSize;
+        for (int index = 0; index < chunkSize; index++) {
+            selectors[index] = BloomFilter.getSelector(hashes[chunkStart + index]);
+        }
+    }
+
+    /** Returns the number of hashes of the chunk that {@code filter} may contain. */
+    int testFilter(BloomFilter filter) {
+        long[] words = filter.getWords();
+        for (int index = 0; index < size; index++) {
+            offsets[index] = filter.getOffset(hashes[start + index]);
+        }
+        for (int index = 0; index < size; index++) {
+            firstWords[index] = words[offsets[index]];
+        }
+        int count = 0;
+        for (int index = 0; index < size; index++) {
+            survivors[count] = index;
+            count += (int) (firstWords[index] >>> selectors[index]) & 1;
+        }
+        // Arrays are not aligned to cache lines, so a later word can be another miss; few hashes get that far.
+        for (int word = 1; word < filter.getWordCount() && count > 0; word++) {
+            count = testWord(words, word, count);
+        }
+        return count;
+    }
+
+    /** Returns the index in the hashes of one result of {@link #testFilter}. */
+    int getSurvivor(int survivorIndex) {
+        return start + survivors[survivorIndex];
+    }
+
+    private int testWord(long[] words, int word, int survivorCount) {
+        int shift = word * BloomFilter.SELECTOR_BITS_PER_WORD;
+        int count = 0;
+        for (int position = 0; position < survivorCount; position++) {
+            int index = survivors[position];
+            survivors[count] = index;
+            count += (int) (words[offsets[index] + word] >>> (selectors[index] >>> shift)) & 1;
+        }
+        return count;
+    }
+}
