@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.attest</groupId>
+      <artifactId>attest-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
       <artifactId>attest-harness</artifactId>
     </dependency>
     <dependency>
