@@ -112,10 +112,17 @@ public final class BlockFile implements AutoCloseable {
 
     /** Returns a reader over {@code byteCount} bytes from {@code position}, in a new array. */
     public ByteReader read(long position, int byteCount) {
+        return read(position, byteCount, Bytes.EMPTY);
+    }
+
+    /** Like {@link #read(long, int)}, but overwrites {@code buffer} if that is large enough. */
+    public ByteReader read(long position, int byteCount, byte[] buffer) {
         checkRange(position, position + byteCount);
         int skipCount = (int) (position % PAYLOAD_BYTES);
         int blockCount = (int) (((long) skipCount + byteCount + PAYLOAD_BYTES - 1) / PAYLOAD_BYTES);
-        byte[] target = new byte[Math.multiplyExact(blockCount, BLOCK_BYTES)];
+        byte[] target = buffer.length / BLOCK_BYTES >= blockCount
+                ? buffer
+                : new byte[Math.multiplyExact(blockCount, BLOCK_BYTES)];
         // The JDK caches a direct buffer of the largest read for each thread, so reads stay small.
         for (int index = 0; index < blockCount; index += MAX_BLOCKS_PER_READ) {
             readBlocks(

@@ -109,20 +109,16 @@ final class CellTable {
         return cacheBytes - accountedBytes >= ACCOUNTING_STEP_BYTES;
     }
 
-    /** Reports the cache size, and evicts while this task is above its share. Returns false if that was not enough. */
-    boolean trimCache() {
+    /** Reports the cache size, and evicts while this task is above its share.  */
+    void trimCache() {
         updateAccount();
-        while (memory.shouldShrink()) {
-            if (evictionQueue.isEmpty()) {
-                return false;
-            }
+        while (!evictionQueue.isEmpty() && memory.shouldShrink()) {
             long targetBytes = cacheBytes - ACCOUNTING_STEP_BYTES;
             while (cacheBytes > targetBytes && !evictionQueue.isEmpty()) {
                 visitOldestCell();
             }
             updateAccount();
         }
-        return true;
     }
 
     private void visitOldestCell() {

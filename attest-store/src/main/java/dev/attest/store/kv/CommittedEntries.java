@@ -79,7 +79,7 @@ final class CommittedEntries implements KeyValueReader {
             return cell;
         }
         if (cells.isAccountingDue()) {
-            trimCache();
+            cells.trimCache();
         }
         cell = new Cell(key.clone(), keyHash, runs.findValue(key, keyHash));
         cell.mayBeInRuns = cell.committed != null;
@@ -88,9 +88,8 @@ final class CommittedEntries implements KeyValueReader {
     }
 
     void trimCache() {
-        if (!cells.trimCache()) {
-            runs.releasePages();
-        }
+        cells.trimCache();
+        runs.trimPages();
     }
 
     /** Applies encoded entries. No uncommitted layer is open. */
@@ -188,7 +187,7 @@ final class CommittedEntries implements KeyValueReader {
         @Override
         public void install() {
             if (output != null) {
-                runs.addNewest(output);
+                runs.insertRun(0, output);
             }
             cells.dropUnusedOrder();
             for (Cell cell : frozenCells) {

@@ -14,8 +14,6 @@ import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
 import dev.attest.store.table.TableSummary;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -197,7 +195,7 @@ public final class KeyValueTable implements Table {
         section.writeVarLong(baseSequence);
         section.writeByte(isVerified ? 1 : 0);
         flushedState.writeTo(section, 0);
-        committed.runs.copyRuns().forEach(run -> section.writeVarLong(run.getTopIndexBytes()));
+        committed.runs.copyRuns().forEach(run -> run.writeTo(section));
     }
 
     @Override
@@ -232,10 +230,9 @@ public final class KeyValueTable implements Table {
         isVerified = section.readVarIntAtMost(1) == 1;
         state = SweepState.readFrom(section, 0);
         flushedState = state;
-        List<Run> runs = new ArrayList<>();
-        files.forEach(file -> runs.add(new Run(file, section.readVarInt())));
-        Collections.reverse(runs);
-        runs.forEach(committed.runs::addNewest);
+        for (int index = 0; index < files.size(); index++) {
+            committed.runs.insertRun(index, Run.readFrom(section, files.get(index)));
+        }
         section.requireEnd();
     }
 

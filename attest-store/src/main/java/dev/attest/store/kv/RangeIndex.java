@@ -57,8 +57,8 @@ final class RangeIndex {
         return low;
     }
 
-    ByteReader readPart(BlockFile file, int index) {
-        return file.read(positions[index], lengths[index]);
+    ByteReader readPart(BlockFile file, int index, byte[] buffer) {
+        return file.read(positions[index], lengths[index], buffer);
     }
 
     /** Encodes an index. */

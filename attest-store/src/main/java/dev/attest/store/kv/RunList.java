@@ -10,78 +10,83 @@ import org.jspecify.annotations.Nullable;
 
 /** The runs of one store, newest first, and the policy that merges them. */
 final class RunList {
-    private final List<Run> runs = new ArrayList<>();
+    private final List<RunReader> readers = new ArrayList<>();
     private final TableContext context;
 
     RunList(TableContext context) {
         this.context = context;
     }
 
+    /** Returns a cursor of its own, for any thread. */
     static EntryCursor mergeRuns(List<Run> newestFirst) {
         return new MergingCursor(newestFirst.stream()
-                .map(run -> run.openCursor(Bytes.EMPTY, null))
+                .<EntryCursor>map(run -> new RunReader(run, () -> 0).seek(Bytes.EMPTY))
                 .toList());
     }
 
     static long sumBytes(List<Run> runs) {
-        long byteCount = 0;
-        for (Run run : runs) {
-            byteCount += run.getFile().getLength();
-        }
-        return byteCount;
+        return runs.stream().mapToLong(run -> run.getFile().getLength()).sum();
     }
 
     List<Run> copyRuns() {
-        return List.copyOf(runs);
+        return readers.stream().map(RunReader::getRun).toList();
     }
 
-    void addNewest(Run run) {
-        runs.add(0, run);
+    void insertRun(int index, Run run) {
+        context.indexMemory().addElasticDemand(run.getPageBytes());
+        readers.add(index, new RunReader(run, context.indexMemory()::getElasticShare));
     }
 
     byte @Nullable [] findValue(byte[] key, long keyHash) {
-        for (Run run : runs) {
-            EntryCursor entry = run.findEntry(key, keyHash, context.cacheMemory());
-            if (entry != null) {
-                return entry.getValue();
+        for (RunReader reader : readers) {
+            if (reader.findEntry(key, keyHash)) {
+                return reader.getValue();
             }
         }
         return null;
     }
 
-    /** Returns the entries from {@code from} on, with those of {@code overlay} taking precedence. */
+    /** Returns the entries from {@code from} on, below those of {@code overlay}. Valid until the next read of this list. */
     EntryCursor openCursor(EntryCursor overlay, byte[] from) {
-        List<EntryCursor> cursors = new ArrayList<>(runs.size() + 1);
+        List<EntryCursor> cursors = new ArrayList<>(readers.size() + 1);
         cursors.add(overlay);
-        for (Run run : runs) {
-            cursors.add(run.openCursor(from, context.cacheMemory()));
+        for (RunReader reader : readers) {
+            cursors.add(reader.seek(from));
         }
         return new MergingCursor(cursors);
     }
 
-    void releasePages() {
-        runs.forEach(run -> run.releasePages(context.cacheMemory()));
+    void trimPages() {
+        readers.forEach(RunReader::trimPages);
     }
 
     /** Returns the merge that is due, given the size of the live entries. */
     @Nullable
     TableJob prepareMerge(long liveBytes) {
-        if (runs.size() > 1
-                && sumBytes(runs) > 3 * liveBytes + context.options().memtableBytes() / 16) {
-            return new MergeJob(0, runs.size());
+        int runCount = readers.size();
+        long totalBytes = 0;
+        for (int index = 0; index < runCount; index++) {
+            totalBytes += getLength(index);
+        }
+        if (runCount > 1 && totalBytes > 3 * liveBytes + context.options().memtableBytes() / 16) {
+            return new MergeJob(0, runCount);
         }
         int fanIn = context.options().mergeFanIn();
-        for (int start = 0; start + fanIn <= runs.size(); start++) {
-            long byteCount = runs.get(start).getFile().getLength();
+        for (int start = 0; start + fanIn <= runCount; start++) {
+            long byteCount = getLength(start);
             int end = start + 1;
-            while (end < runs.size() && runs.get(end).getFile().getLength() <= byteCount + byteCount / 4) {
-                byteCount += runs.get(end++).getFile().getLength();
+            while (end < runCount && getLength(end) <= byteCount + byteCount / 4) {
+                byteCount += getLength(end++);
             }
             if (end - start >= fanIn) {
                 return new MergeJob(start, end);
             }
         }
-        return runs.size() > 4 * fanIn ? new MergeJob(0, fanIn) : null;
+        return runCount > 4 * fanIn ? new MergeJob(0, fanIn) : null;
+    }
+
+    private long getLength(int index) {
+        return readers.get(index).getRun().getFile().getLength();
     }
 
     private final class MergeJob implements TableJob {
@@ -90,8 +95,8 @@ final class RunList {
         private @Nullable Run output;
 
         MergeJob(int start, int end) {
-            inputs = List.copyOf(runs.subList(start, end));
-            hasOlderRuns = end < runs.size();
+            inputs = copyRuns().subList(start, end);
+            hasOlderRuns = end < readers.size();
         }
 
         @Override
@@ -106,11 +111,11 @@ final class RunList {
 
         @Override
         public void install() {
-            int start = runs.indexOf(inputs.get(0));
-            runs.subList(start, start + inputs.size()).clear();
-            inputs.forEach(run -> run.releasePages(context.cacheMemory()));
+            int start = copyRuns().indexOf(inputs.get(0));
+            readers.subList(start, start + inputs.size()).clear();
+            inputs.forEach(run -> context.indexMemory().addElasticDemand(-run.getPageBytes()));
             if (output != null) {
-                runs.add(start, output);
+                insertRun(start, output);
             }
         }
     }

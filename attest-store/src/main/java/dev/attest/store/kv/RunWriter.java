@@ -19,6 +19,7 @@ final class RunWriter {
     private final RangeIndex.Builder pageIndex = new RangeIndex.Builder();
     private long[] keyHashes = new long[64];
     private int pageKeyCount;
+    private long pageBytes;
     private byte[] pageKey = Bytes.EMPTY;
     private byte[] chunkKey = Bytes.EMPTY;
     private long chunkStart = -1;
@@ -81,6 +82,7 @@ final class RunWriter {
         chunkIndex.drainTo(page);
         pageIndex.addPart(pageKey, file.getPosition(), page.getLength());
         file.write(page);
+        pageBytes += page.getLength();
         pageKeyCount = 0;
     }
 
@@ -90,6 +92,6 @@ final class RunWriter {
         buffer.truncate(0);
         pageIndex.drainTo(buffer);
         file.write(buffer);
-        return new Run(file.finish(), buffer.getLength());
+        return new Run(file.finish(), buffer.getLength(), pageBytes);
     }
 }

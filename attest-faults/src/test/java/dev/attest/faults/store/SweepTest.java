@@ -1,0 +1,148 @@
+package dev.attest.faults.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.InputProgress;
+import dev.attest.store.RebuildStart;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.WriteBuffer;
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The changelog stays short, and the digests refuse a rebuild or a sweep that misses an entry. */
+class SweepTest {
+    private static final StoreDefinition TOTALS = ModelState.DEFINITIONS.get(0);
+    private static final int KEY_COUNT = 500;
+    private static final int ENTRY_BYTES = 2 + 8 + 40;
+
+    private final ModelLog log = new ModelLog();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final SimulatedDisk disk = new SimulatedDisk(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, KEY_COUNT})
+    void retainedChangelogStaysProportionalToTheLiveEntries(int hotKeyCount) {
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = loadKeys(process, List.of(TOTALS));
+            long maxRetainedBytes = 0;
+            for (int count = 0; count < 600; count++) {
+                IntStream.range(0, 10).forEach(unused -> putKey(buffer, random.nextInt(hotKeyCount)));
+                commit(process, buffer);
+                maxRetainedBytes = Math.max(maxRetainedBytes, log.countBytesFrom(log.getRebuildOffset()));
+            }
+            // Two sweeps, and half the live size of new data before and during each.
+            assertThat(maxRetainedBytes).isLessThan(4L * KEY_COUNT * ENTRY_BYTES);
+            assertThat(process.store.getDiskBytes()).isLessThan(4L * KEY_COUNT * ENTRY_BYTES);
+        }
+    }
+
+    @Test
+    void sweepsAreRareWhileAWindowKeepsTheChangelog() {
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = loadKeys(process, ModelState.DEFINITIONS);
+            buffer.getWindowedSet(ModelState.SET_NAME).add(new byte[1], new byte[1], 0);
+            long unsweptBytes = 0;
+            for (int count = 0; count < 2000; count++) {
+                putKey(buffer, 0);
+                long startOffset = log.getEndOffset();
+                commit(process, buffer);
+                unsweptBytes = count == 1 ? 2000 * log.countBytesFrom(startOffset) : unsweptBytes;
+            }
+            assertThat(log.countBytesFrom(0) - unsweptBytes).isLessThan(8L * KEY_COUNT * ENTRY_BYTES);
+        }
+    }
+
+    @Test
+    void sweepOvertakesAppendedKeys() {
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = loadKeys(process, List.of(TOTALS));
+            for (int index = KEY_COUNT; index < 10 * KEY_COUNT; index++) {
+                putKey(buffer, index);
+                buffer.getKeyValueStore(TOTALS.name()).delete(encodeKey(index - KEY_COUNT));
+                if (index % 50 == 0) {
+                    commit(process, buffer);
+                }
+            }
+            assertThat(log.countBytesFrom(log.getRebuildOffset())).isLessThan(5L * KEY_COUNT * ENTRY_BYTES);
+        }
+    }
+
+    @Test
+    void rebuildThatMissesAnEntryIsRefusedAtOpenAndInTheBackground() {
+        EncodedCommitRecord second;
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(List.of(TOTALS));
+            putKey(buffer, 1);
+            commit(process, buffer);
+            putKey(buffer, 2);
+            second = (EncodedCommitRecord) buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL);
+        }
+        CommitRecord falseBase = EncodedCommitRecord.encode(
+                log.getLastHeader(),
+                new UUID(0, 0),
+                0,
+                InputProgress.INITIAL,
+                new RebuildStart(2, 0),
+                0,
+                second.getSections());
+        try (StoreProcess process = new StoreProcess(new SimulatedDisk(2), 2)) {
+            process.store.apply(new CommittedRecord(falseBase, 5));
+            assertThatThrownBy(() -> process.store.openWriteBuffer(List.of(TOTALS)))
+                    .isInstanceOf(CorruptionException.class)
+                    .hasMessageContaining("has 1 entries");
+            process.store.wipe();
+            process.store.apply(new CommittedRecord(falseBase, 5));
+            assertThatThrownBy(process::drainBackgroundWork)
+                    .isInstanceOf(CorruptionException.class)
+                    .hasMessageContaining("has 1 entries");
+        }
+    }
+
+    @Test
+    void sweepThatDisagreesWithTheDigestNeverAdvancesTheRebuildStart() {
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = loadKeys(process, List.of(TOTALS));
+            // Breaks the rule that returned arrays stay unmodified, which changes an entry outside any commit.
+            buffer.getKeyValueStore(TOTALS.name()).get(encodeKey(7))[0]++;
+            RebuildStart start = log.getLastHeader().rebuildStart();
+            assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(unused -> commit(process, buffer)))
+                    .isInstanceOf(CorruptionException.class)
+                    .hasMessageContaining("the sweep of store 'totals'");
+            assertThat(log.getLastHeader().rebuildStart()).isEqualTo(start);
+        }
+    }
+
+    private WriteBuffer loadKeys(StoreProcess process, List<StoreDefinition> definitions) {
+        WriteBuffer buffer = process.store.openWriteBuffer(definitions);
+        IntStream.range(0, KEY_COUNT).forEach(index -> putKey(buffer, index));
+        commit(process, buffer);
+        return buffer;
+    }
+
+    private void putKey(WriteBuffer buffer, int index) {
+        byte[] value = new byte[40];
+        random.nextBytes(value);
+        buffer.getKeyValueStore(TOTALS.name()).put(encodeKey(index), value);
+    }
+
+    private void commit(StoreProcess process, WriteBuffer buffer) {
+        process.store.apply(log.append(buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL), null));
+        process.runMaintenance(5);
+    }
+
+    private static byte[] encodeKey(long index) {
+        return ByteBuffer.allocate(8).putLong(index).array();
+    }
+}

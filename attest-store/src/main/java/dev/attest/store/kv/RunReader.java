@@ -1,0 +1,136 @@
+package dev.attest.store.kv;
+
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.Bytes;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's position in a run, with the pages that it may cache. A seek inside the current chunk needs no read, and a
+ * seek forward from the previous one continues where that ended.
+ */
+final class RunReader extends EntryCursor {
+    private final Run run;
+    private final DoubleSupplier cachedShare;
+    private Run.@Nullable Page[] cachedPages = new Run.Page[0];
+    private int cachedPageCount;
+
+    private Run.@Nullable Page page;
+    private int pageIndex = -1;
+    private int chunkIndex = -1;
+    private ByteReader chunk = new ByteReader(Bytes.EMPTY);
+    private int chunkStart;
+    private int chunkEnd;
+
+    /** Every entry of the chunk before {@code seekPosition} is below {@code seekKey}. */
+    private byte @Nullable [] seekKey;
+
+    private int seekPosition;
+
+    /** {@code cachedShare} returns the share of the pages that fits the memory budget. */
+    RunReader(Run run, DoubleSupplier cachedShare) {
+        this.run = run;
+        this.cachedShare = cachedShare;
+    }
+
+    Run getRun() {
+        return run;
+    }
+
+    /** Moves to the entry of {@code key}, or returns false if the run has none. */
+    boolean findEntry(byte[] key, long keyHash) {
+        if (!selectPage(run.getTopIndex().findPart(key)).filter().mayContain(keyHash)) {
+            return false;
+        }
+        seekInPage(key);
+        return chunk.getRemaining() > 0 && advance() && Arrays.equals(getKey(), key);
+    }
+
+    /** Moves before the first entry at or above {@code key}. */
+    RunReader seek(byte[] key) {
+        selectPage(run.getTopIndex().findPart(key));
+        seekInPage(key);
+        return this;
+    }
+
+    @Override
+    boolean advance() {
+        while (chunk.getRemaining() == 0) {
+            if (chunkIndex + 1 == Objects.requireNonNull(page).chunks().getCount()) {
+                if (pageIndex + 1 == run.getTopIndex().getCount()) {
+                    return false;
+                }
+                selectPage(pageIndex + 1);
+            }
+            readChunk(chunkIndex + 1);
+        }
+        int keyLength = chunk.readVarInt();
+        int valueTag = chunk.readVarInt();
+        return setEntry(chunk.readBytes(keyLength), Entries.readValue(chunk, valueTag));
+    }
+
+    /** Drops the cached pages if they exceed their share by a quarter. */
+    void trimPages() {
+        if (cachedPageCount > 1.25 * cachedShare.getAsDouble() * cachedPages.length) {
+            cachedPages = new Run.Page[0];
+            cachedPageCount = 0;
+        }
+    }
+
+    private Run.Page selectPage(int index) {
+        if (index != pageIndex) {
+            Run.Page selected = cachedPages.length == 0 ? null : cachedPages[index];
+            if (selected == null) {
+                selected = run.readPage(index);
+                int pageCount = run.getTopIndex().getCount();
+                if (cachedPageCount + 1 <= cachedShare.getAsDouble() * pageCount) {
+                    if (cachedPages.length == 0) {
+                        cachedPages = new Run.Page[pageCount];
+                    }
+                    cachedPages[index] = selected;
+                    cachedPageCount++;
+                }
+            }
+            page = selected;
+            pageIndex = index;
+            chunkIndex = -1;
+        }
+        return Objects.requireNonNull(page);
+    }
+
+    private void seekInPage(byte[] key) {
+        int index = Objects.requireNonNull(page).chunks().findPart(key);
+        if (index != chunkIndex) {
+            readChunk(index);
+        }
+        int position = seekKey != null && Arrays.compareUnsigned(seekKey, key) <= 0 ? seekPosition : chunkStart;
+        chunk.setRange(position, chunkEnd);
+        while (position < chunkEnd) {
+            int keyLength = chunk.readVarInt();
+            int valueTag = chunk.readVarInt();
+            int keyStart = chunk.skip(keyLength);
+            if (Arrays.compareUnsigned(chunk.getArray(), keyStart, keyStart + keyLength, key, 0, key.length) >= 0) {
+                break;
+            }
+            chunk.skip(Math.max(0, valueTag - 1));
+            position = chunk.getPosition();
+        }
+        chunk.setRange(position, chunkEnd);
+        seekKey = key.clone();
+        seekPosition = position;
+    }
+
+    private void readChunk(int index) {
+        chunkIndex = -1;
+        // A buffer that grew for a large value is not kept.
+        byte[] buffer = chunk.getArray().length <= 2 * BlockFile.BLOCK_BYTES ? chunk.getArray() : Bytes.EMPTY;
+        chunk = Objects.requireNonNull(page).chunks().readPart(run.getFile(), index, buffer);
+        chunkIndex = index;
+        chunkStart = chunk.getPosition();
+        chunkEnd = chunkStart + chunk.getRemaining();
+        seekKey = null;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.attest.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.store.io.LocalFileSystem;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JobQueueTest {
+    private final ArrayDeque<Runnable> started = new ArrayDeque<>();
+    private final List<Integer> finished = new ArrayList<>();
+    private final JobQueue queue = new JobQueue(started::add, 2, 1000);
+
+    @Test
+    void limitsConcurrencyAndSkipsCancelledJobs() {
+        List<BackgroundJob> jobs =
+                IntStream.range(0, 4).mapToObj(index -> submitJob(index, 0)).toList();
+        jobs.get(2).cancel();
+        assertThat(started).hasSize(2);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0, 1, 3);
+    }
+
+    @Test
+    void largeJobDelaysTheNextByItsCost() {
+        queue.advanceTime(0);
+        submitJob(0, 6000);
+        submitJob(1, 1);
+        queue.advanceTime(4900);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0);
+        queue.advanceTime(5000);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0, 1);
+    }
+
+    private BackgroundJob submitJob(int index, long costBytes) {
+        BackgroundJob job = new BackgroundJob(
+                new TaskDirectory(new LocalFileSystem(), Path.of("unused"), 0), 0, context -> finished.add(index));
+        queue.submitJob(job, costBytes);
+        return job;
+    }
+
+    private void runStartedJobs() {
+        while (!started.isEmpty()) {
+            started.remove().run();
+        }
+    }
+}
