@@ -30,9 +30,17 @@ final class ClientSettings {
         this.config = config;
     }
 
+    /**
+     * An admin client neither checks {@code request.timeout.ms} nor refreshes its broker list while it waits for a
+     * silent broker. The short {@code metadata.max.age.ms} makes it do both; that request names no topics.
+     */
     Map<String, Object> createAdminSettings(String role) {
         int apiTimeoutMs = Math.max(30_000, getRequestTimeoutMs(KafkaScope.ADMIN));
-        return merge(KafkaScope.ADMIN, role, Map.of("default.api.timeout.ms", apiTimeoutMs), Map.of());
+        return merge(
+                KafkaScope.ADMIN,
+                role,
+                Map.of("default.api.timeout.ms", apiTimeoutMs, "metadata.max.age.ms", 500),
+                Map.of());
     }
 
     /**
@@ -53,7 +61,7 @@ final class ClientSettings {
                 "group.protocol", "classic"));
         Map<String, Object> defaults = new HashMap<>(Map.of(
                 "max.poll.records", 2_048,
-                "fetch.max.bytes", 4 << 20,
+                "fetch.max.bytes", 2 << 20,
                 "receive.buffer.bytes", -1));
         // Fetch tuning that is meant for input must not delay barriers, claims or heartbeats.
         boolean isInput = purpose == LogReader.Purpose.INPUT;

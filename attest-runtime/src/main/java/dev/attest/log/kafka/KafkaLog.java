@@ -35,14 +35,14 @@ public final class KafkaLog implements Log {
     private final Topics topics;
     private final ClientSettings settings;
 
-    /** An admin client has one request in flight per broker, so requests that delay a failover have their own. */
+    /** An admin client has one request in flight per broker, so fences and offset lookups have their own. */
     private final Admin failoverAdmin;
 
     private final Admin backgroundAdmin;
     private final OffsetLookup offsetLookup;
     private final OffsetPublisher offsetPublisher;
     private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
-    private final Map<UUID, CompletableFuture<Void>> fencesInFlight = new ConcurrentHashMap<>();
+
     private final Set<Client> children = ConcurrentHashMap.newKeySet();
     private boolean isClosed;
 
@@ -75,7 +75,7 @@ public final class KafkaLog implements Log {
                             topics.getControl().topic(), topics.getHeartbeat().topic(), topics.getChangelog())
                     .map(log::getAppender)
                     .toList();
-            log.guardMarkers(new Provisioner(log.failoverAdmin, config, topics).prepareCluster());
+            log.guardMarkers(new Provisioner(log.backgroundAdmin, config, topics).prepareCluster());
             appenders.forEach(Appender::loadMetadata);
             return log;
         } catch (RuntimeException e) {
@@ -115,14 +115,16 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The stage only removes the map entry.
     public CompletableFuture<Void> fence(UUID sessionId) {
-        // The coordinator serves the fences of one session one after another, so concurrent calls share a request.
-        return Futures.translate("fence session " + sessionId, () -> {
-            CompletableFuture<Void> fence =
-                    fencesInFlight.computeIfAbsent(sessionId, unused -> startFence(getTransactionalId(sessionId)));
-            return fence.whenComplete((unused, error) -> fencesInFlight.remove(sessionId, fence));
-        });
+        String transactionalId = getTransactionalId(sessionId);
+        MarkerGuard guard = markerGuard;
+        return Futures.translate(
+                "fence session " + sessionId,
+                () -> guard != null
+                        ? guard.fence(transactionalId)
+                        : Futures.adapt(failoverAdmin
+                                .fenceProducers(List.of(transactionalId))
+                                .all()));
     }
 
     @Override
@@ -145,7 +147,7 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<LogDescription> describeTopics(List<String> names) {
-        ClusterInspector inspector = new ClusterInspector(failoverAdmin);
+        ClusterInspector inspector = new ClusterInspector(backgroundAdmin);
         return Futures.translate(
                 "describe topics " + names,
                 () -> inspector
@@ -181,14 +183,6 @@ public final class KafkaLog implements Log {
         failoverAdmin.close(Duration.ZERO);
         // Lets the last offsets reach the consumer group.
         backgroundAdmin.close(Duration.ofMillis(500));
-    }
-
-    private CompletableFuture<Void> startFence(String transactionalId) {
-        MarkerGuard guard = markerGuard;
-        return guard != null
-                ? guard.fence(transactionalId)
-                : Futures.adapt(
-                        failoverAdmin.fenceProducers(List.of(transactionalId)).all());
     }
 
     private synchronized void guardMarkers(ClusterState cluster) {
