@@ -120,6 +120,9 @@ public record BrokerNode(
         properties.put("num.io.threads", "16");
         properties.put("broker.session.timeout.ms", "3000");
         properties.put("broker.heartbeat.interval.ms", "500");
+        // A transaction coordinator waits this long for a silent broker before it sends a marker to the new leader.
+        properties.put("request.timeout.ms", "3000");
+        properties.put("socket.connection.setup.timeout.ms", "1000");
         // The next four shorten start-up and fit a small heap.
         properties.put("offsets.topic.num.partitions", Integer.toString(brokerCount));
         properties.put("transaction.state.log.num.partitions", Integer.toString(4 * brokerCount));
