@@ -37,6 +37,7 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -160,9 +161,9 @@ public final class LibraryBenchmark {
             // The first half warms the compiler up and fills the state.
             for (long offset = -recordCount; offset < recordCount; offset += RECORDS_PER_COMMIT) {
                 batches.add(createBatch(offset + recordCount));
-                long startNs = System.nanoTime();
+                long startNs = getCpuNs();
                 while (execution.processInput()) {}
-                long processedNs = System.nanoTime();
+                long processedNs = getCpuNs();
                 Execution.Staged staged = execution.drain();
                 CommitRecord record = buffer.seal(new UUID(2, 2), 0, staged.progress());
                 record.encodeParts(1 << 20);
@@ -170,7 +171,7 @@ public final class LibraryBenchmark {
                 store.runMaintenance(System.nanoTime() / 1_000_000);
                 if (offset >= 0) {
                     processingNs += processedNs - startNs;
-                    commitNs += System.nanoTime() - processedNs;
+                    commitNs += getCpuNs() - processedNs;
                     outputCount += staged.outputs().size();
                 }
             }
@@ -179,6 +180,11 @@ public final class LibraryBenchmark {
                     feature, processingNs / recordCount, commitNs / recordCount, (double) outputCount / recordCount);
             store.wipe();
         }
+    }
+
+    /** Excludes garbage collection, and time lost to other processes. */
+    private static long getCpuNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     private Cursor.Batch createBatch(long firstOffset) {
