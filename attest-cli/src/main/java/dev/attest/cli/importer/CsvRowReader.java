@@ -11,11 +11,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV with a header line. The separator is the one under which that line has a merchant_id column. */
 final class CsvRowReader implements RowReader {
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
     private static final int MAX_FIELD_LENGTH = 1 << 20;
 
     private final Path file;
@@ -43,14 +45,18 @@ final class CsvRowReader implements RowReader {
         }
         for (Map.Entry<Field, Integer> column : columns.entrySet()) {
             String value = values.get(column.getValue());
-            if (value.indexOf('\uFFFD') >= 0) {
-                throw new InvalidRowException(column.getKey() + " is not valid UTF-8; save the file as UTF-8");
-            }
+
             if (!value.isEmpty()) {
                 row.put(column.getKey(), value);
             }
         }
         return true;
+    }
+
+    @Override
+    public void checkRow(Map<Field, String> row) throws InvalidRowException {
+        checkId(Field.MERCHANT_ID, row.getOrDefault(Field.MERCHANT_ID, ""));
+        checkId(Field.PAYMENT_ID, row.getOrDefault(Field.PAYMENT_ID, ""));
     }
 
     @Override
@@ -62,6 +68,21 @@ final class CsvRowReader implements RowReader {
     public void close() throws IOException {
         if (reader != null) {
             reader.close();
+        }
+    }
+
+    /** Refuses the traces that tools leave in CSV. An altered ID would silently never match a payment. */
+    private static void checkId(Field field, String id) throws InvalidRowException {
+        if (id.indexOf('\uFFFD') >= 0) {
+            throw new InvalidRowException(field + " is not valid UTF-8; save the file as UTF-8");
+        }
+        boolean isPadded = id.trim().length() < id.length();
+        if (isPadded || (id.contains("E+") && ROUNDED_NUMBER.matcher(id).matches())) {
+            throw RowDecoder.createError(
+                    Map.of(field, id),
+                    field,
+                    (isPadded ? "no padding" : "the ID before a spreadsheet rounded it")
+                            + "; use JSON Lines if this is the exact ID");
         }
     }
 

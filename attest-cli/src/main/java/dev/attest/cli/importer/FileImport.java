@@ -12,7 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Sends or only validates the rows of one file. */
+/** One pass over one file, which sends or only validates its rows. */
 final class FileImport {
     private static final long CHECKPOINT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(3);
     private static final int ROWS_PER_CLOCK_READ = 1024;
@@ -21,6 +21,7 @@ final class FileImport {
     private final Path file;
     private final PrintWriter output;
     private final Map<Field, String> row = new EnumMap<>(Field.class);
+    private boolean isFirstRow = true;
 
     FileImport(Path file, PrintWriter output) {
         this.file = file;
@@ -47,6 +48,7 @@ final class FileImport {
                     if (++rowCount <= skippedCount) {
                         continue;
                     }
+                    reader.checkRow(row);
                     decoder.decodeRow(row);
                     if (rowCount % ROWS_PER_CLOCK_READ == 0 && System.nanoTime() >= checkpointNs) {
                         sender.flushBatches();
@@ -74,6 +76,7 @@ final class FileImport {
             try {
                 while (errors.size() < MAX_REPORTED_ERRORS && readRow(reader)) {
                     try {
+                        reader.checkRow(row);
                         decoder.decodeRow(row);
                     } catch (InvalidRowException e) {
                         errors.add(describeError(reader, e));
@@ -91,7 +94,12 @@ final class FileImport {
 
     private boolean readRow(RowReader reader) throws IOException, InvalidRowException {
         row.clear();
-        return reader.readRow(row);
+        boolean hasRow = reader.readRow(row);
+        if (!hasRow && isFirstRow) {
+            throw new InvalidRowException("the file has no rows, as after a failed export");
+        }
+        isFirstRow = false;
+        return hasRow;
     }
 
     private String describeError(RowReader reader, InvalidRowException error) {

@@ -21,6 +21,9 @@ interface RowReader extends Closeable {
      */
     boolean readRow(Map<Field, String> row) throws IOException, InvalidRowException;
 
+    /** Applies the checks on values that are particular to the format. The reader stays usable. */
+    default void checkRow(Map<Field, String> row) throws InvalidRowException {}
+
     /** Returns the line on which the last row started. */
     long getLineNumber();
 }

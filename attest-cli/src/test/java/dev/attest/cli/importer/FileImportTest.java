@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FileImportTest {
     private static final String JSON = """
             {"merchant_id":"é,1","payment_id":"a","timestamp_ms":1700000000000,"note":{"x":[1.5]}}
-            {"merchant_id":"é,1","payment_id":42,"timestamp":"2023-11-14 23:13:21+01:00","currency":null}
+            {"merchant_id":"é,1","payment_id":42,"timestamp":"2023-11-14 23:13:21+0100","currency":null}
 
             {"merchant_id":"é,1","currency":"eur","total_minor":-5,"payment_count":"2"}
             """;
@@ -96,12 +96,22 @@ class FileImportTest {
                 lines",1.7E+12
                 m,,1700000000000
                 é,a,1700000000000
+                m, a,1700000000000
+                m,1.23457E+15,1700000000000
                 """.getBytes(StandardCharsets.ISO_8859_1));
         assertThatThrownBy(new FileImport(file, new PrintWriter(output))::validateRows)
                 .hasMessageContainingAll(
                         "line 2: timestamp_ms is \"1.7E+12\"",
                         "line 4: expected exactly one",
-                        "line 5: merchant_id is not valid UTF-8");
+                        "line 5: merchant_id is not valid UTF-8",
+                        "line 6: payment_id is \" a\"; expected no padding",
+                        "line 7: payment_id is \"1.23457E+15\"");
+    }
+
+    @Test
+    void fileWithoutRowsIsRefused() throws IOException {
+        Path file = Files.createFile(directory.resolve("a.jsonl"));
+        assertThatThrownBy(() -> sendFile(file, null)).hasMessageContaining("has no rows");
     }
 
     @Test
