@@ -40,6 +40,9 @@ final class Coordinator {
     /** The longest wait for further workers at a start of the cluster, in failure timeouts. */
     private static final int MAX_START_WAIT_FACTOR = 15;
 
+    /** The time that a live worker has to release a task, in progress timeouts. A hung worker is evicted sooner. */
+    private static final int RELEASE_TIMEOUT_FACTOR = 2;
+
     private record Ownership(@Nullable WorkerId owner, List<Logged<ControlRecord.Claim>> claims) {}
 
     private final PlacementContext context;
@@ -53,6 +56,7 @@ final class Coordinator {
     private final long timeoutMs;
     private Map<Integer, Move> moves = Map.of();
 
+    private int planCount;
     private long plannedChangeCount = -1;
     private long nextPlanMs = Long.MIN_VALUE / 2;
     private long nextBalanceMs = Long.MIN_VALUE / 2;
@@ -114,10 +118,9 @@ final class Coordinator {
             tasks.add(createTask(partition, namedPeers, nowMs));
         }
         List<Peer> livePeers = detector.listLivePeers();
-        long disruptionMs = Math.max(leaders.getLastChangeMs(), detector.getLastOutageMs());
-        boolean isLogDisrupted = leaders.hasLeaderlessPartition()
-                || nowMs - disruptionMs < context.settings().progressTimeoutMs();
-        stalls.update(livePeers, isLogDisrupted, nowMs);
+        long recentMs = nowMs - context.settings().progressTimeoutMs();
+        boolean hasBrokerFailed = leaders.hasLeaderlessPartition() || leaders.getLastChangeMs() > recentMs;
+        stalls.update(livePeers, hasBrokerFailed || detector.getLastOutageMs() > recentMs, nowMs);
         List<Member> members = detector.getPeers().stream()
                 .filter(peer -> !peer.isDead || namedPeers.contains(peer))
                 .map(peer -> createMember(peer, nowMs))
@@ -126,12 +129,12 @@ final class Coordinator {
         ClusterState.Scope scope = ClusterState.Scope.REPAIR;
         boolean isSettled =
                 detector.getObservedMs() >= LoadTracker.WARM_UP_MS && nowMs - detector.getLastJoinMs() >= timeoutMs;
-        if (isBalanceDue && isSettled && !isStarting && !isLogDisrupted) {
+        if (isBalanceDue && isSettled && !isStarting && !hasBrokerFailed) {
             scope = nowMs - leaders.getLastChangeMs() < LEADER_STABILITY_MS
                     ? ClusterState.Scope.BALANCE_LOAD
                     : ClusterState.Scope.GROUP_BY_LEADER;
         }
-        return new ClusterState(members, tasks, context.settings().standbyCount(), isStarting, scope);
+        return new ClusterState(members, tasks, context.settings().standbyCount(), isStarting, scope, planCount++);
     }
 
     private TaskState createTask(int partition, Set<Peer> namedPeers, long nowMs) {
@@ -154,7 +157,8 @@ final class Coordinator {
         }
         return new TaskState(
                 control,
-                nowMs - changeTimesMs[partition],
+                nowMs - changeTimesMs[partition]
+                        >= RELEASE_TIMEOUT_FACTOR * context.settings().progressTimeoutMs(),
                 loads.getWeight(partition),
                 leaders.getLeader(partition),
                 moves.get(partition));
@@ -184,7 +188,8 @@ final class Coordinator {
         }
         long quietMs = nowMs - detector.getLastJoinMs();
         if (namedPeers.isEmpty()) {
-            return quietMs < timeoutMs;
+            // A large cluster starts with longer gaps, and a premature placement moves more tasks.
+            return quietMs < Math.min(1 + liveCount / 8, RESTART_WAIT_FACTOR) * timeoutMs;
         }
         long directoryCount = namedPeers.stream()
                 .map(peer -> peer.id.directoryId())

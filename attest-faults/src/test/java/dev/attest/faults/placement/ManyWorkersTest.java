@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** Run it with {@code -Dattest.placement.workers=1000} for the full size, which takes half a minute. */
+/** Run it with {@code -Dattest.placement.workers=1000} for the full size, which takes about a minute. */
 class ManyWorkersTest {
     private static final int WORKER_COUNT = Integer.getInteger("attest.placement.workers", 250);
     private static final int TASK_COUNT = 2048 * WORKER_COUNT / 1000;
@@ -12,12 +12,18 @@ class ManyWorkersTest {
     @Test
     void startsAndFailsOver() {
         ModelApplication application = new ModelApplication(1, TASK_COUNT, 1);
-        for (int i = 0; i < WORKER_COUNT; i++) {
+        // A tenth of the workers starts early and gets all tasks, which is the worst case for the later ones.
+        for (int i = 0; i < WORKER_COUNT / 10; i++) {
+            application.startWorker();
+        }
+        application.waitUntilRunning();
+        application.resetCounters();
+        for (int i = WORKER_COUNT / 10; i < WORKER_COUNT; i++) {
             application.scheduler.schedule(application.scheduler.getRandom().nextInt(3_000), application::startWorker);
         }
         application.scheduler.runFor(3_000);
 
-        long startMs = application.waitUntilRunning();
+        long startMs = application.waitUntil(() -> application.isRunning() && application.getMaxTaskCount() <= 3);
         long standbyMs = startMs + application.waitUntil(application::hasAllStandbys);
         ModelWorker coordinator = application.listSuccession().get(0);
         long cpuNanos = coordinator.cpuNanos;
@@ -27,10 +33,10 @@ class ManyWorkersTest {
         long failoverMs = application.waitUntilRunning();
 
         System.out.printf(
-                "running after %d ms, standbys after %d ms, failover %d ms; coordinator %.3f cores, longest step %d ms%n",
+                "balanced after %d ms, standbys after %d ms, failover %d ms; coordinator %.3f cores, longest step %d ms%n",
                 startMs, standbyMs, failoverMs, cpuNanos / 3e9, coordinator.maxStepNanos / 1_000_000);
         assertThat(standbyMs).isLessThan(30_000);
         assertThat(failoverMs).isLessThan(1_300);
-        assertThat(application.ownerChangeCount).isLessThan(TASK_COUNT + 4);
+        assertThat(application.ownerChangeCount).isLessThan(TASK_COUNT * 11 / 10);
     }
 }

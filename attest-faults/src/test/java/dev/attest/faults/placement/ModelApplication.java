@@ -12,6 +12,7 @@ import dev.attest.runtime.WorkerSettings;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** {@link ModelWorker}s with the default timeouts, and a record of what the control topic says. */
@@ -139,6 +141,12 @@ final class ModelApplication {
         return IntStream.range(0, taskCount)
                 .allMatch(partition ->
                         getOwner(partition) != null && getOwner(partition).isRunning(partition));
+    }
+
+    long getMaxTaskCount() {
+        return Collections.max(Arrays.stream(placements)
+                .collect(Collectors.groupingBy(Placement::owner, Collectors.counting()))
+                .values());
     }
 
     boolean hasAllStandbys() {

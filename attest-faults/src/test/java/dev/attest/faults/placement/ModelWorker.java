@@ -16,6 +16,8 @@ import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedLog;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -28,6 +30,7 @@ import java.util.TreeMap;
  */
 final class ModelWorker extends Loop {
     static final long REBUILD_MS = 3_000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long REPLAY_MS = 100;
     private static final long END_OFFSET = 100_000;
 
@@ -146,9 +149,9 @@ final class ModelWorker extends Loop {
             copies.forEach(this::advanceCopy);
         }
         lastAdvanceMs = getNowMs();
-        long startNanos = System.nanoTime();
+        long startNanos = THREADS.getCurrentThreadCpuTime();
         scheduleStep(placement.step());
-        long stepNanos = System.nanoTime() - startNanos;
+        long stepNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
         cpuNanos += stepNanos;
         maxStepNanos = Math.max(maxStepNanos, stepNanos);
         if (isLeaving

@@ -7,8 +7,6 @@ import java.util.List;
 
 /** Decides which claims an owner may fence. A fence interrupts every task of the session, so it is the last resort. */
 final class ClaimRevoker {
-    /** The time that a live worker has to release a task that it no longer owns. */
-    static final long RELEASE_TIMEOUT_MS = 5_000;
 
     private ClaimRevoker() {}
 
@@ -17,8 +15,7 @@ final class ClaimRevoker {
         if (owner == null || task.state.control().claims().isEmpty()) {
             return List.of();
         }
-        boolean isReleaseOverdue =
-                owner.member.id().equals(current.owner()) && task.state.unchangedMs() >= RELEASE_TIMEOUT_MS;
+        boolean isReleaseOverdue = owner.member.id().equals(current.owner()) && task.state.isReleaseOverdue();
         List<Long> offsets = new ArrayList<>();
         for (Logged<ControlRecord.Claim> claim : task.state.control().claims()) {
             DraftWorker holder = draft.getWorker(claim.value().worker());

@@ -5,17 +5,22 @@ import dev.attest.control.Logged;
 import dev.attest.control.WorkerId;
 import dev.attest.task.CopyReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 
 /** The mutable placement that the planner's stages edit. */
 final class Draft {
+    /** The workers that one stage may visit in one plan. A plan runs between the coordinator's own heartbeats. */
+    private static final int MAX_VISIT_COUNT = 64_000;
+
     final ClusterState state;
     final List<DraftTask> tasks = new ArrayList<>();
 
@@ -81,6 +86,18 @@ final class Draft {
 
     boolean hasMember(Member.Status status) {
         return state.members().stream().anyMatch(member -> member.status() == status);
+    }
+
+    /** Returns how many selections among all workers one stage may make. */
+    int getSelectionLimit() {
+        return Math.max(1, MAX_VISIT_COUNT / Math.max(1, candidates.size()));
+    }
+
+    /** Returns the tasks, starting at an index that differs from plan to plan. */
+    List<DraftTask> listRotatedTasks() {
+        List<DraftTask> rotated = new ArrayList<>(tasks);
+        Collections.rotate(rotated, new SplittableRandom(state.sequence()).nextInt(tasks.size()));
+        return rotated;
     }
 
     /** Returns the workers that take part in balancing. */

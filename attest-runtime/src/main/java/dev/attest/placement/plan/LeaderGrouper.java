@@ -1,7 +1,5 @@
 package dev.attest.placement.plan;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +18,8 @@ final class LeaderGrouper {
     /** A swap may leave a worker this fraction above or below the mean utilization. */
     private static final double LOAD_TOLERANCE = 0.05;
 
-    /** Bounds the duration of one plan, since each selection visits every worker. */
-    private static final int MAX_SWAP_COUNT = 64;
+    /** The cost of selecting a swap, relative to that of selecting a standby. */
+    private static final int SELECTION_COST = 8;
 
     private record Gain(int outlierCount, int concentration) {
         static final Gain NONE = new Gain(0, 0);
@@ -53,27 +51,37 @@ final class LeaderGrouper {
                     .map(task -> task.state.leader())
                     .distinct()
                     .count();
-            new LeaderGrouper(workers, (int) brokerCount).swapOutliers();
+            new LeaderGrouper(workers, (int) brokerCount).swapOutliers(draft);
         }
     }
 
-    private void swapOutliers() {
-        int swapCount = 0;
-        for (DraftWorker worker : workers) {
-            List<DraftTask> tasks = new ArrayList<>(worker.tasks);
-            tasks.sort(Comparator.comparingInt(task -> worker.countTasksLedBy(task.state.leader())));
-            for (DraftTask task : tasks) {
-                if (worker.taskCountsByLeader.size() <= maxLeaderCount || !worker.hasRestoreBudget()) {
-                    break;
-                }
-                if (task.isMovable() && startBestSwap(worker, task) && ++swapCount == MAX_SWAP_COUNT) {
+    private void swapOutliers(Draft draft) {
+        int selectionCount = 0;
+        for (DraftTask task : draft.listRotatedTasks()) {
+            DraftWorker owner = task.owner;
+            if (owner != null
+                    && owner.getStatus() == Member.Status.AVAILABLE
+                    && owner.hasRestoreBudget()
+                    && task.isMovable()
+                    && isOutlier(task, owner)) {
+                startBestSwap(owner, task);
+                selectionCount += SELECTION_COST;
+                if (selectionCount >= draft.getSelectionLimit()) {
                     return;
                 }
             }
         }
     }
 
-    private boolean startBestSwap(DraftWorker worker, DraftTask task) {
+    private boolean isOutlier(DraftTask task, DraftWorker owner) {
+        int ownCount = owner.countTasksLedBy(task.state.leader());
+        return owner.taskCountsByLeader.values().stream()
+                        .filter(count -> count >= ownCount)
+                        .count()
+                > maxLeaderCount;
+    }
+
+    private void startBestSwap(DraftWorker worker, DraftTask task) {
         int leader = task.state.leader();
         Map<Integer, Gain> ownGains = new HashMap<>();
         DraftTask bestTask = null;
@@ -98,7 +106,6 @@ final class LeaderGrouper {
             task.startMove(Objects.requireNonNull(bestTask.owner), null);
             bestTask.startMove(worker, null);
         }
-        return bestTask != null;
     }
 
     private Gain computeGain(DraftWorker worker, int removedLeader, int addedLeader) {

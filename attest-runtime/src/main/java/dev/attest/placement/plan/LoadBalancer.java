@@ -3,8 +3,10 @@ package dev.attest.placement.plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +17,8 @@ final class LoadBalancer {
     /** The receiver's utilization after a move is at most this fraction of the donor's before it. */
     private static final double MOVE_THRESHOLD = 0.9;
 
-    /** Bounds the duration of one plan, since each selection visits every worker. */
-    private static final int MAX_MOVE_COUNT = 256;
+    /** How many of the least utilized workers, overall and with each leader, are considered for one move. */
+    private static final int RECEIVER_COUNT = 8;
 
     private record Option(DraftTask task, DraftWorker receiver) {}
 
@@ -28,17 +30,14 @@ final class LoadBalancer {
             return;
         }
         List<DraftWorker> workers = new ArrayList<>(draft.listAvailable());
-        int maxThreadCount = workers.stream()
-                .mapToInt(worker -> worker.member.threadCount())
-                .max()
-                .orElse(1);
+
         Set<DraftWorker> exhaustedDonors = new HashSet<>();
-        for (int moveCount = 0; moveCount < MAX_MOVE_COUNT; moveCount++) {
+        for (int moveCount = 0; moveCount < 2 * draft.getSelectionLimit(); moveCount++) {
             workers.sort(Comparator.comparingDouble(worker -> worker.getUtilization(0)));
             Option best = null;
             for (int i = workers.size() - 1; i > 0 && best == null; i--) {
                 DraftWorker donor = workers.get(i);
-                best = exhaustedDonors.contains(donor) ? null : findBestMove(donor, workers, maxThreadCount);
+                best = exhaustedDonors.contains(donor) ? null : findBestMove(donor, workers);
                 if (best == null) {
                     exhaustedDonors.add(donor);
                 }
@@ -51,28 +50,39 @@ final class LoadBalancer {
     }
 
     /** Finds a move off {@code donor}. {@code workers} are in ascending order of utilization. */
-    private static @Nullable Option findBestMove(DraftWorker donor, List<DraftWorker> workers, int maxThreadCount) {
+    private static @Nullable Option findBestMove(DraftWorker donor, List<DraftWorker> workers) {
         double maxUtilization = MOVE_THRESHOLD * donor.getUtilization(0);
-        Comparator<Option> order = createOrder(donor);
-
-        Option best = null;
-        for (DraftTask task : donor.tasks) {
-            if (!task.isMovable()) {
-                continue;
-            }
-            for (DraftWorker receiver : workers) {
-                if (receiver.getUtilization(0) + task.state.weight() / maxThreadCount > maxUtilization) {
-                    break;
-                }
-                if (receiver.getUtilization(task.state.weight()) <= maxUtilization
-                        && receiver.canRun(task)
-                        && (receiver.hasRestoreBudget() || task.isPlacedOn(receiver))) {
-                    Option option = new Option(task, receiver);
-                    best = best == null || order.compare(option, best) < 0 ? option : best;
-                }
-            }
+        double minWeight = donor.tasks.stream()
+                .filter(DraftTask::isMovable)
+                .mapToDouble(task -> task.state.weight())
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+        List<DraftWorker> receivers = workers.stream()
+                .takeWhile(worker -> worker.getUtilization(0) < maxUtilization)
+                .filter(worker -> worker.getUtilization(minWeight) <= maxUtilization && worker.hasRestoreBudget())
+                .toList();
+        Set<DraftWorker> preferred =
+                new LinkedHashSet<>(receivers.subList(0, Math.min(RECEIVER_COUNT, receivers.size())));
+        for (int leader : donor.taskCountsByLeader.keySet()) {
+            receivers.stream()
+                    .filter(worker -> worker.countTasksLedBy(leader) > 0)
+                    .limit(RECEIVER_COUNT)
+                    .forEach(preferred::add);
         }
-        return best;
+        return donor.tasks.stream()
+                .filter(DraftTask::isMovable)
+                .flatMap(task -> Stream.concat(task.holders.stream(), preferred.stream())
+                        .map(receiver -> new Option(task, receiver)))
+                .filter(option -> isAllowed(option.task(), option.receiver(), maxUtilization))
+                .min(createOrder(donor))
+                .orElse(null);
+    }
+
+    private static boolean isAllowed(DraftTask task, DraftWorker receiver, double maxUtilization) {
+        return receiver.getUtilization(task.state.weight()) <= maxUtilization
+                && receiver.getStatus() == Member.Status.AVAILABLE
+                && receiver.canRun(task)
+                && (receiver.hasRestoreBudget() || task.isPlacedOn(receiver));
     }
 
     /** Prefers receivers that stay below the donor, then existing copies, shared leaders and the largest gain. */

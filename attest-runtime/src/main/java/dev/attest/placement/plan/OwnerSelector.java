@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 /** Gives each task to the copy that can run it soonest, and completes planned moves. */
 final class OwnerSelector {
 
+    /** Optional moves complete only while fewer tasks than this are in a handover, so a slow log slows them down. */
+    private static final int MAX_HANDOVER_COUNT = 32;
+
     private OwnerSelector() {}
 
     static void selectOwners(Draft draft) {
         boolean hasPendingMember = draft.hasMember(Member.Status.PENDING);
         List<DraftTask> uncopiedTasks = new ArrayList<>();
+        long handoverCount =
+                draft.tasks.stream().filter(OwnerSelector::isInHandover).count();
         for (DraftTask task : draft.tasks) {
             DraftWorker owner = task.owner;
             if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
@@ -25,7 +30,8 @@ final class OwnerSelector {
             } else if (owner.getStatus() == Member.Status.LEAVING) {
                 handOver(draft, task, owner);
             } else if (owner.getStatus() != Member.Status.PENDING) {
-                completeMove(task, owner);
+                completeMove(task, owner, handoverCount < MAX_HANDOVER_COUNT);
+                handoverCount += task.owner == owner ? 0 : 1;
             }
         }
         RebuildAssigner.assignOwners(draft, uncopiedTasks);
@@ -89,7 +95,16 @@ final class OwnerSelector {
         }
     }
 
-    private static void completeMove(DraftTask task, DraftWorker owner) {
+    private static boolean isInHandover(DraftTask task) {
+        DraftWorker owner = task.owner;
+        return owner != null
+                && owner.canRun(task)
+                && !owner.hasPhase(task, PhaseName.RUNNING)
+                && !owner.hasPhase(task, PhaseName.HALTED)
+                && !isRestoring(task);
+    }
+
+    private static void completeMove(DraftTask task, DraftWorker owner, boolean mayHandOver) {
         DraftWorker target = task.target;
         DraftWorker replaced = task.replacedStandby;
         if (target != null && (owner.hasPhase(task, PhaseName.HALTED) || target.hasPhase(task, PhaseName.HALTED))) {
@@ -97,7 +112,7 @@ final class OwnerSelector {
         } else if (target != null && target.isCaughtUp(task) && replaced != null) {
             task.endMove();
             task.removeStandby(replaced);
-        } else if (target != null && target.isCaughtUp(task)) {
+        } else if (target != null && target.isCaughtUp(task) && mayHandOver) {
             task.setOwner(target);
         } else if (isRestoring(task)) {
             raceOwner(task, owner);

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the configured number of standbys: in another zone, evenly, and spread so that a failure loads many workers. */
 final class StandbySelector {
-    /** Bounds the duration of one plan, since each selection visits every worker. */
-    private static final int MAX_SELECTION_COUNT = 256;
 
     /** A standby moves only to a worker that then has less than this fraction of the present worker's standbys. */
     private static final double RELOCATION_THRESHOLD = 0.75;
@@ -52,9 +50,7 @@ final class StandbySelector {
         List<DraftWorker> workers = draft.listAvailable();
         int requiredCount = Math.min(draft.state.standbyCount(), draft.candidates.size() - 1);
         int selectionCount = 0;
-        List<DraftTask> tasks = new ArrayList<>(draft.tasks);
-        tasks.sort(Comparator.comparingInt(task -> task.standbys.size()));
-        for (DraftTask task : tasks) {
+        for (DraftTask task : draft.listRotatedTasks()) {
             DraftWorker owner = task.owner;
             // An owner that is still restoring should not share the brokers' bandwidth with a new standby.
             if (owner != null
@@ -64,9 +60,9 @@ final class StandbySelector {
                 DraftWorker best = selectStandby(draft, workers, task, owner);
                 if (best != null && best.hasRestoreBudget()) {
                     task.addStandby(best);
-                    if (++selectionCount == MAX_SELECTION_COUNT) {
-                        return;
-                    }
+                }
+                if (++selectionCount == draft.getSelectionLimit()) {
+                    return;
                 }
             }
         }
@@ -85,30 +81,29 @@ final class StandbySelector {
                 .min()
                 .orElseThrow();
         int selectionCount = 0;
-        for (DraftTask task : draft.tasks) {
+        for (DraftTask task : draft.listRotatedTasks()) {
             DraftWorker owner = task.owner;
             for (DraftWorker standby : List.copyOf(task.standbys)) {
-                if (owner == null || !task.isMovable()) {
-                    break;
-                }
-                double maxUtilization = RELOCATION_THRESHOLD * standby.getStandbyUtilization(0);
-                boolean isInOwnerZone = hasZones && standby.sharesZone(owner);
-                DraftWorker best = isInOwnerZone || lowestUtilization < maxUtilization
-                        ? selectStandby(draft, workers, task, owner)
-                        : null;
-                if (best != null
-                        && best.hasRestoreBudget()
-                        && (best.sharesZone(owner) == standby.sharesZone(owner)
-                                ? best.getStandbyUtilization(1) < maxUtilization
-                                : isInOwnerZone)) {
-                    task.startMove(best, standby);
-                    standby.standbyCount--;
-                    if (++selectionCount == MAX_SELECTION_COUNT) {
-                        return;
+                if (owner != null
+                        && task.isMovable()
+                        && selectionCount < draft.getSelectionLimit()
+                        && ((hasZones && standby.sharesZone(owner))
+                                || lowestUtilization < RELOCATION_THRESHOLD * standby.getStandbyUtilization(0))) {
+                    selectionCount++;
+                    DraftWorker best = selectStandby(draft, workers, task, owner);
+                    if (best != null && best.hasRestoreBudget() && isBetterStandby(best, standby, owner)) {
+                        task.startMove(best, standby);
+                        standby.standbyCount--;
                     }
                 }
             }
         }
+    }
+
+    private static boolean isBetterStandby(DraftWorker candidate, DraftWorker standby, DraftWorker owner) {
+        return candidate.sharesZone(owner) == standby.sharesZone(owner)
+                ? candidate.getStandbyUtilization(1) < RELOCATION_THRESHOLD * standby.getStandbyUtilization(0)
+                : standby.sharesZone(owner);
     }
 
     private static @Nullable DraftWorker selectStandby(

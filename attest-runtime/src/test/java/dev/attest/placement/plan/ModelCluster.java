@@ -53,6 +53,7 @@ final class ModelCluster {
     private final List<List<Logged<Claim>>> claims = new ArrayList<>();
     private Map<Integer, Move> moves = Map.of();
     private long nextOffset;
+    private int planCount;
 
     ModelCluster(long seed, int taskCount, int brokerCount, int standbyCount) {
         random = new Random(seed);
@@ -101,7 +102,7 @@ final class ModelCluster {
         return new CopyReport(partition, phase, offset, lag, 0, null, false, 0, 0);
     }
 
-    ClusterState createState(long unchangedMs) {
+    ClusterState createState(boolean isReleaseOverdue) {
         List<Member> members = workers.values().stream()
                 .map(worker -> new Member(
                         worker.id,
@@ -113,18 +114,19 @@ final class ModelCluster {
         List<TaskState> tasks = IntStream.range(0, placements.length)
                 .mapToObj(i -> new TaskState(
                         new TaskControl(new Logged<>(placements[i], 0), List.copyOf(claims.get(i)), null),
-                        unchangedMs,
+                        isReleaseOverdue,
                         weights[i],
                         leaders[i],
                         moves.get(i)))
                 .toList();
-        return new ClusterState(members, tasks, standbyCount, false, scope);
+        return new ClusterState(members, tasks, standbyCount, false, scope, planCount);
     }
 
     /** Plans once, and checks the rules that hold for every plan. */
     Plan applyPlan() {
-        Plan plan = Planner.computePlan(createState(1_000));
+        Plan plan = Planner.computePlan(createState(false));
         moves = plan.moves();
+        planCount++;
         for (Placement next : plan.placements()) {
             int partition = next.partition();
             assertThat(next.standbys()).doesNotHaveDuplicates().noneMatch(standby -> standby.equals(next.owner()));
@@ -209,13 +211,18 @@ final class ModelCluster {
         return createCopy(partition, isOwner ? PhaseName.RUNNING : PhaseName.STANDBY, offset);
     }
 
-    /** Runs rounds until one changes nothing, and resets the counters first. */
+    /** Runs rounds until five in a row change nothing, and resets the counters first. */
     void converge() {
         ownerChangeCount = 0;
         restoreCount = 0;
+        int idleCount = 0;
         for (int round = 0; round < 1_000; round++) {
             Plan plan = applyPlan();
-            if (!advanceWorkers() && plan.placements().isEmpty() && plan.moves().isEmpty()) {
+            boolean isIdle = !advanceWorkers()
+                    && plan.placements().isEmpty()
+                    && plan.moves().isEmpty();
+            idleCount = isIdle ? idleCount + 1 : 0;
+            if (idleCount == 5) {
                 return;
             }
         }

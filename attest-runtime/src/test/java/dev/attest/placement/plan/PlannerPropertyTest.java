@@ -31,8 +31,8 @@ class PlannerPropertyTest {
             if (random.nextInt(3) == 0) {
                 injectEvent(cluster, zoneCount);
             }
-            assertThat(Planner.computePlan(cluster.createState(0)))
-                    .isEqualTo(Planner.computePlan(cluster.createState(0)));
+            assertThat(Planner.computePlan(cluster.createState(false)))
+                    .isEqualTo(Planner.computePlan(cluster.createState(false)));
             cluster.applyPlan();
             cluster.advanceWorkers();
         }

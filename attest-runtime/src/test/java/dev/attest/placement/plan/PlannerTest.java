@@ -148,11 +148,8 @@ class PlannerTest {
         Placement before = cluster.placements[0];
         cluster.placements[0] = new Placement(0, before.standbys().get(0), List.of(before.owner()), List.of());
 
-        assertThat(Planner.computePlan(cluster.createState(ClaimRevoker.RELEASE_TIMEOUT_MS - 1))
-                        .placements())
-                .isEmpty();
-        assertThat(Planner.computePlan(cluster.createState(ClaimRevoker.RELEASE_TIMEOUT_MS))
-                        .placements())
+        assertThat(Planner.computePlan(cluster.createState(false)).placements()).isEmpty();
+        assertThat(Planner.computePlan(cluster.createState(true)).placements())
                 .singleElement()
                 .satisfies(placement -> assertThat(placement.revokedClaims()).hasSize(1));
     }
