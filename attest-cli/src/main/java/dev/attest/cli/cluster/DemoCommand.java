@@ -2,8 +2,8 @@ package dev.attest.cli.cluster;
 
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
+import dev.attest.cli.TextTable;
 import dev.attest.cli.status.StatusSource;
-import dev.attest.cli.status.StatusTable;
 import dev.attest.cli.status.StatusView;
 import dev.attest.cli.status.TaskRow;
 import dev.attest.harness.check.CheckReport;
@@ -18,16 +18,19 @@ import dev.attest.harness.load.LoadGenerator;
 import dev.attest.harness.load.LoadSettings;
 import dev.attest.harness.load.Workload;
 import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,8 +42,11 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Callable<Integer> {
     private static final int BROKER_COUNT = 3;
     private static final int WORKER_COUNT = 3;
-    private static final int PARTITION_COUNT = 12;
-    private static final long PHASE_MS = 4000;
+    private static final int PARTITION_COUNT = 6;
+    private static final long PHASE_MS = 3000;
+    /** A record that arrives this long before a kill can still be waiting for its result. */
+    private static final long CRASH_MARGIN_MS = 1000;
+
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
     private static final String KILLED_WORKER = "worker-1";
 
@@ -57,14 +63,13 @@ public final class DemoCommand implements Callable<Integer> {
             System.out.println("Starting " + WORKER_COUNT + " workers on " + PARTITION_COUNT + " partitions");
             Map<String, ChildProcess> workers =
                     PaymentsCluster.startJob(cluster, directory, PARTITION_COUNT, WORKER_COUNT);
-            CheckReport report =
-                    runScenario(cluster.getBootstrapServers(), Objects.requireNonNull(workers.get(KILLED_WORKER)));
+            CheckReport report = runScenario(cluster.getBootstrapServers(), workers);
             System.out.println("\nChecked every result against an independent model\n" + report);
             return report.isValid() ? Main.SUCCESS : Main.FAILURE;
         }
     }
 
-    private CheckReport runScenario(String servers, ChildProcess worker) throws InterruptedException {
+    private CheckReport runScenario(String servers, Map<String, ChildProcess> workers) throws InterruptedException {
         JobOptions job = new JobOptions();
         Workload workload = Workload.DEFAULT.withSeed(System.nanoTime()).withMalformedShare(0.001);
         System.out.println(
@@ -80,26 +85,44 @@ public final class DemoCommand implements Callable<Integer> {
             long steadyStartMs = System.currentTimeMillis();
             Thread.sleep(PHASE_MS);
 
-            System.out.println("\nSIGKILL to " + KILLED_WORKER + ", which runs tasks " + lostTasks);
-            long killMs = System.currentTimeMillis();
-            worker.kill();
-            StatusView recovered = source.waitForStatus(
-                    "the takeover",
-                    status -> status.isEveryTaskRunning() && findTasks(status).isEmpty());
-            System.out.print(StatusTable.formatTasks(recovered.tasks()));
-            Thread.sleep(PHASE_MS);
+            System.out.println("\n1. SIGKILL to " + KILLED_WORKER + ". Standbys take over its tasks " + lostTasks);
+            long failoverStartMs = System.currentTimeMillis() - CRASH_MARGIN_MS;
+            Objects.requireNonNull(workers.get(KILLED_WORKER)).kill();
+            printRecovery(source, checker, status -> findTasks(status).isEmpty());
+
+            System.out.println("\n2. SIGKILL to all workers. They restart, and verify their own disks against the log");
+            long restartStartMs = System.currentTimeMillis() - CRASH_MARGIN_MS;
+            workers.values().forEach(ChildProcess::kill);
+            workers.values().forEach(ChildProcess::start);
+            printRecovery(source, checker, status -> true);
 
             load.stop();
             CheckReport report = checker.checkAllInputs(IDLE_TIMEOUT);
-            // A record that arrived shortly before the kill can wait for the takeover too.
-            long crashStartMs = killMs - 1000;
-            System.out.println("\nWait from a payment's commit to its visible result");
-            System.out.println("  before the kill: p99 "
-                    + waits.summarize(steadyStartMs, crashStartMs).p99Ms() + " ms");
-            System.out.println("  stall (the longest wait across the kill): "
-                    + waits.summarize(crashStartMs, Long.MAX_VALUE).maxMs() + " ms");
+            System.out.printf(
+                    Locale.ROOT,
+                    "%nWait from a payment's commit to its visible result%n"
+                            + "  steady, p99:        %,6d ms%n"
+                            + "  stall 1, failover:  %,6d ms%n"
+                            + "  stall 2, restart:   %,6d ms%n",
+                    waits.summarize(steadyStartMs, failoverStartMs).p99Ms(),
+                    waits.summarize(failoverStartMs, restartStartMs).maxMs(),
+                    waits.summarize(restartStartMs, Long.MAX_VALUE).maxMs());
             return report;
         }
+    }
+
+    private static void printRecovery(StatusSource source, Checker checker, Predicate<StatusView> isRecovered)
+            throws InterruptedException {
+        StatusView recovered =
+                source.waitForStatus("the recovery", status -> status.isEveryTaskRunning() && isRecovered.test(status));
+        TextTable table = new TextTable("TASK", "WORKER", "VERDICT", "REASON");
+        for (TaskRow task : recovered.tasks()) {
+            Verdict verdict = Objects.requireNonNull(task.verdict());
+            table.addRow(task.partition(), task.worker(), verdict.kind(), verdict.reason());
+        }
+        System.out.print(table);
+        checker.checkAllInputs(IDLE_TIMEOUT);
+        Thread.sleep(PHASE_MS);
     }
 
     private static boolean isSettled(StatusView status) {

@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Formats a status for a terminal. */
-public final class StatusTable {
+final class StatusTable {
     private StatusTable() {}
 
     static String formatStatus(StatusView status) {
@@ -45,7 +45,7 @@ public final class StatusTable {
                 formatTasks(status.tasks()));
     }
 
-    public static String formatTasks(List<TaskRow> tasks) {
+    private static String formatTasks(List<TaskRow> tasks) {
         TextTable table = new TextTable("TASK", "PHASE", "WORKER", "LAG", "STANDBYS", "VERDICT", "REASON");
         for (TaskRow task : tasks) {
             Verdict verdict = task.verdict();

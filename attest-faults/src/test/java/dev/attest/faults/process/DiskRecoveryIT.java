@@ -17,12 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -91,22 +90,27 @@ class DiskRecoveryIT {
             String stateOption = "--state-directory=" + job.getStateDirectory(0);
             job.runCommand("verify", stateOption, "--deep").requireExitCode(0);
 
-            Path largestFile = DiskScan.listFiles(job.getTaskDirectory(0, 2)).stream()
-                    .max(Comparator.comparingLong(file -> file.toFile().length()))
-                    .orElseThrow();
-            byte[] content = Files.readAllBytes(largestFile);
-            content[content.length / 2] ^= 1;
-            Files.write(largestFile, content);
-            assertThat(job.runCommand("verify", stateOption, "--deep").requireExitCode(1))
-                    .containsPattern("(?m)^2 +REBUILD")
-                    .containsPattern("(?m)^1 +REUSE");
-            Files.write(largestFile, Arrays.copyOf(content, content.length / 2));
+            rewriteDataFiles(job.getTaskDirectory(0, 2), content -> Arrays.copyOf(content, content.length / 2));
             assertThat(CommandResult.runAttest("inspect", stateOption).output())
                     .containsPattern("(?m)^damage +2 +DAMAGED")
                     .containsPattern("(?m)^damage +1 +INTACT");
-
             worker.start();
             assertThat(job.waitForVerdicts()).containsExactly(REUSE, REUSE, REBUILD, REUSE);
+            job.resendAndCheck();
+            assertThat(worker.stop()).isZero();
+
+            // A flipped bit passes the check at open, and must be found before its block is used.
+            rewriteDataFiles(job.getTaskDirectory(0, 1), content -> {
+                content[content.length / 2] ^= 1;
+                return content;
+            });
+            assertThat(job.runCommand("verify", stateOption, "--deep").requireExitCode(1))
+                    .containsPattern("(?m)^1 +REBUILD")
+                    .contains("3 of 4");
+            worker.start();
+            job.resendAndCheck();
+            job.waitForRunningTasks(status -> status.tasks().get(1).verdict().kind() == REBUILD);
+            assertThat(job.waitForVerdicts()).containsExactly(REUSE, REBUILD, REUSE, REUSE);
             job.resendAndCheck();
         }
     }
@@ -137,6 +141,19 @@ class DiskRecoveryIT {
         }
     }
 
+    /** Rewrites all of them, since any one may be the output of a cancelled merge, which no manifest names. */
+    private static void rewriteDataFiles(Path taskDirectory, UnaryOperator<byte[]> damage) throws IOException {
+        for (Path file : DiskScan.listFiles(taskDirectory)) {
+            if (isDataFile(file) && Files.size(file) > 0) {
+                Files.write(file, damage.apply(Files.readAllBytes(file)));
+            }
+        }
+    }
+
+    private static boolean isDataFile(Path file) {
+        return file.toString().endsWith(".run");
+    }
+
     private static void restartWithoutState(PaymentsJob job, ChildProcess worker) {
         worker.kill();
         Directories.deleteRecursively(job.getStateDirectory(0));
@@ -159,9 +176,7 @@ class DiskRecoveryIT {
         Set<Path> seenFiles = new HashSet<>();
         ClusterAdmin.waitUntil("merges", () -> {
             List<Path> files = DiskScan.listFiles(job.getStateDirectory(0));
-            files.stream()
-                    .filter(file -> !file.toString().toLowerCase(Locale.ROOT).contains("manifest"))
-                    .forEach(seenFiles::add);
+            files.stream().filter(DiskRecoveryIT::isDataFile).forEach(seenFiles::add);
             return seenFiles.stream().filter(file -> !files.contains(file)).count() >= 4;
         });
     }
