@@ -1,0 +1,70 @@
+package dev.attest.cli.recover;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.Main;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "recover", description = "Explains each halt and its options, or carries one out. See docs/runbook.md.")
+public final class RecoverCommand implements Callable<Integer> {
+    @Parameters(arity = "0..1", paramLabel = "ACTION", description = "resume, set-aside, reseed, move-input or repin. Without one, only reports.")
+    String action = "";
+
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(names = "--dry-run", description = "Prints what the action would do, and changes nothing.")
+    boolean isDryRun;
+
+    @Option(names = "--partition", split = ",", paramLabel = "N", description = "Default: every halted task.")
+    List<Integer> partitions = new ArrayList<>();
+
+    @Option(names = "--state-directory", paramLabel = "DIRECTORY", description = "A stopped worker's disk, for set-aside and reseed.")
+    @Nullable Path stateDirectory;
+
+    @Option(names = "--topic", paramLabel = "TOPIC", description = "The input that move-input moves to --offset.")
+    @Nullable String topic;
+
+    @Option(names = "--offset", paramLabel = "OFFSET", description = "Default: the nearest offset that the input still has.")
+    @Nullable Long offset;
+
+    @Option(names = "--repeat-results", description = "Permits resume without a commit, and reseed from a disk that is behind the log.")
+    boolean mayRepeatResults;
+
+    @Override
+    public Integer call() {
+        if ((topic == null) != (offset == null) || (offset != null && partitions.size() != 1)) {
+            throw new IllegalArgumentException("--topic and --offset go together, and with exactly one --partition");
+        }
+        try (DamagedLog log = new DamagedLog(connection.createConfig(), isDryRun)) {
+            switch (action) {
+                case "" -> { return Diagnosis.printFindings(log) ? Main.FAILURE : Main.SUCCESS; }
+                case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), mayRepeatResults);
+                case "set-aside" -> SetAside.moveCopies(log, partitions, getApplicationDirectory(log));
+                case "reseed" -> Reseed.writeCopies(log, log.selectHalted(partitions), getApplicationDirectory(log), mayRepeatResults);
+                case "move-input" -> MoveInput.movePositions(log, log.selectHalted(partitions), topic == null || offset == null ? Map.of() : Map.of(topic, offset));
+                case "repin" -> Repin.replaceIdentity(log, connection);
+                default -> throw new IllegalArgumentException("unknown action '" + action + "': expected resume, set-aside, reseed, move-input or repin");
+            }
+            log.printSummary();
+        }
+        return Main.SUCCESS;
+    }
+
+    private Path getApplicationDirectory(DamagedLog log) {
+        if (stateDirectory == null) { throw new IllegalArgumentException(action + " needs --state-directory"); }
+        Path directory = stateDirectory.resolve(log.getTopics().applicationId());
+        if (!Files.isDirectory(directory)) { throw new IllegalArgumentException(directory + " does not exist"); }
+        return directory;
+    }
+}

@@ -1,0 +1,34 @@
+package dev.attest.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Lets a tool drive state machines on the thread that creates it. */
+public final class BlockingScheduling implements Scheduling {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final long POLL_INTERVAL_MS = 20;
+
+    private final Thread thread = Thread.currentThread();
+
+    /** Polls {@code condition} until it holds, or throws {@link IllegalStateException} after two minutes. */
+    public void waitUntil(String description, BooleanSupplier condition) {
+        long deadlineMs = getNowMs() + TIMEOUT.toMillis();
+        while (!condition.getAsBoolean()) {
+            if (getNowMs() > deadlineMs) {
+                throw new IllegalStateException("timed out after " + TIMEOUT.toSeconds() + " s waiting for " + description);
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
+        }
+    }
+
+    @Override
+    public long getNowMs() { return Clock.SYSTEM.getMonotonicMs(); }
+
+    @Override
+    public void scheduleStep(long delayMs) {}
+
+    @Override
+    public void wake() { LockSupport.unpark(thread); }
+}
