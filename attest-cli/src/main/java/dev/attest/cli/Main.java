@@ -4,6 +4,7 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.cli.cluster.ClusterCommand;
 import dev.attest.cli.cluster.DemoCommand;
 import dev.attest.cli.importer.ImportCommand;
+import dev.attest.cli.recover.RecoverCommand;
 import dev.attest.cli.state.GetCommand;
 import dev.attest.cli.state.InspectCommand;
 import dev.attest.cli.state.ResetCommand;
@@ -94,6 +95,7 @@ public final class Main {
                 InspectCommand.class,
                 VerifyCommand.class,
                 ResetCommand.class,
+                RecoverCommand.class,
                 ImportCommand.class,
                 LoadCommand.class,
                 CheckCommand.class,

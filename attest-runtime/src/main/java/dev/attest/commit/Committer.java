@@ -112,7 +112,7 @@ public final class Committer implements AutoCloseable {
         if (!isFull() && !scheduling.hasReached(nextCommitMs)) {
             return false;
         }
-        transaction = Transaction.start(staged, current.getWriter(), scheduling);
+        transaction = Transaction.start(staged, current, scheduling);
         staged.clear();
         stagedBytes = 0;
         nextCommitMs = nowMs + settings.commitIntervalMs();

@@ -4,6 +4,7 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** A running task, as the {@link Committer} sees it. */
@@ -13,6 +14,14 @@ public interface Participant {
             List<ProducerRecord<byte[], byte[]>> outputs,
             CommitRecord record,
             List<ProducerRecord<byte[], byte[]>> parts) {}
+
+    /** Returns the changelog records that carry {@code record}. */
+    static List<ProducerRecord<byte[], byte[]>> encodeRecord(
+            CommitRecord record, TopicPartition changelog, int maxPartBytes) {
+        return record.encodeParts(maxPartBytes).stream()
+                .map(part -> new ProducerRecord<byte[], byte[]>(changelog.topic(), changelog.partition(), null, part))
+                .toList();
+    }
 
     /** Takes what the task has staged, or returns null if it has nothing that may be committed. */
     @Nullable

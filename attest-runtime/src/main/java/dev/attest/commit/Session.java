@@ -3,8 +3,10 @@ package dev.attest.commit;
 import dev.attest.log.Log;
 import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Scheduling;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ public final class Session {
     private final CompletableFuture<TransactionWriter> writer;
     private @Nullable String endReason;
 
-    Session(UUID id, Log log, Scheduling scheduling) {
+    public Session(UUID id, Log log, Scheduling scheduling) {
         this.id = id;
         writer = scheduling.watch(log.openWriter(id));
     }
@@ -51,7 +53,9 @@ public final class Session {
         return endReason;
     }
 
-    TransactionWriter getWriter() {
-        return writer.join();
+    /** Commits one transaction on a ready session. After a failure the caller ends the session. */
+    public CompletableFuture<long[]> commit(
+            List<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
+        return writer.join().commit(outputs, changelogRecords);
     }
 }

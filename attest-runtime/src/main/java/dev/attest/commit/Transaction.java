@@ -1,6 +1,5 @@
 package dev.attest.commit;
 
-import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
@@ -28,8 +27,7 @@ final class Transaction {
     }
 
     /** Seals {@code participants} and starts their commit. Returns null if none of them has a share. */
-    static @Nullable Transaction start(
-            Collection<Participant> participants, TransactionWriter writer, Scheduling scheduling) {
+    static @Nullable Transaction start(Collection<Participant> participants, Session session, Scheduling scheduling) {
         List<Member> members = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> outputs = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
@@ -45,7 +43,7 @@ final class Transaction {
                 ? null
                 : new Transaction(
                         members,
-                        scheduling.watch(writer.commit(outputs, parts)),
+                        scheduling.watch(session.commit(outputs, parts)),
                         outputs.size(),
                         scheduling.getNowMs());
     }

@@ -10,6 +10,7 @@ import dev.attest.runtime.Scheduling;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,13 +147,27 @@ public final class LogMonitor {
         List<String> missing = program.getTopics().listAll().stream()
                 .filter(topic -> !latest.topics().containsKey(topic))
                 .toList();
-        if (missing.isEmpty()) {
-            description = latest;
+        topicsFault =
+                missing.isEmpty() ? findUnevenInput(latest) : "topic " + String.join(", ", missing) + " does not exist";
+        description = missing.isEmpty() ? latest : description;
+        if (topicsFault == null) {
             actual = Identities.createIdentity(program.getTopics(), latest, program.getStores());
         } else {
             actual = null;
-            topicsFault = "topic " + String.join(", ", missing) + " does not exist";
         }
+    }
+
+    private @Nullable String findUnevenInput(LogDescription latest) {
+        Function<String, Integer> countPartitions =
+                topic -> Objects.requireNonNull(latest.topics().get(topic)).getPartitionCount();
+        int taskCount = countPartitions.apply(program.getTopics().getChangelog());
+        return program.getTopics().inputs().stream()
+                .filter(input -> countPartitions.apply(input) != taskCount)
+                .findFirst()
+                .map(input -> "input " + input + " has " + countPartitions.apply(input)
+                        + " partitions, but the application has " + taskCount
+                        + " tasks, so keys can have moved away from their state. Run 'attest recover' for the options")
+                .orElse(null);
     }
 
     private void compareIdentities() {

@@ -1,6 +1,10 @@
 package dev.attest.log;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -22,6 +26,17 @@ public record Topics(String applicationId, List<String> inputs, List<String> out
 
     public TopicPartition getHeartbeat() {
         return new TopicPartition(applicationId + "-heartbeat", 0);
+    }
+
+    public String getTransactionalId(UUID sessionId) {
+        return applicationId + "-" + sessionId;
+    }
+
+    /** Returns the session of {@code transactionalId}, if it belongs to this application. */
+    public Optional<UUID> findSessionId(String transactionalId) {
+        Matcher matcher = Pattern.compile(Pattern.quote(applicationId) + "-([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})")
+                .matcher(transactionalId);
+        return matcher.matches() ? Optional.of(UUID.fromString(matcher.group(1))) : Optional.empty();
     }
 
     /** Returns every topic name once, in a stable order. */

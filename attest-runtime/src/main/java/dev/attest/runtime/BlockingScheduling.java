@@ -17,18 +17,23 @@ public final class BlockingScheduling implements Scheduling {
         long deadlineMs = getNowMs() + TIMEOUT.toMillis();
         while (!condition.getAsBoolean()) {
             if (getNowMs() > deadlineMs) {
-                throw new IllegalStateException("timed out after " + TIMEOUT.toSeconds() + " s waiting for " + description);
+                throw new IllegalStateException(
+                        "timed out after " + TIMEOUT.toSeconds() + " s waiting for " + description);
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
         }
     }
 
     @Override
-    public long getNowMs() { return Clock.SYSTEM.getMonotonicMs(); }
+    public long getNowMs() {
+        return Clock.SYSTEM.getMonotonicMs();
+    }
 
     @Override
     public void scheduleStep(long delayMs) {}
 
     @Override
-    public void wake() { LockSupport.unpark(thread); }
+    public void wake() {
+        LockSupport.unpark(thread);
+    }
 }

@@ -144,10 +144,7 @@ final class ActiveTask implements Participant {
         try {
             Execution.Staged staged = execution.drain();
             CommitRecord record = buffer.seal(lease.getSession().getId(), lease.getClaimOffset(), staged.progress());
-            List<ProducerRecord<byte[], byte[]>> parts = record.encodeParts(maxPartBytes).stream()
-                    .map(part ->
-                            new ProducerRecord<byte[], byte[]>(changelog.topic(), changelog.partition(), null, part))
-                    .toList();
+            List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;
             hasSealed = true;
             return new Share(staged.outputs(), record, parts);

@@ -21,13 +21,20 @@ final class Diagnosis {
         List<String> changes = Repin.listLogChanges(log);
         changes.forEach(change -> System.out.println("Every task: " + change));
         if (!changes.isEmpty()) {
-            System.out.println("Option: create any missing topic, stop every worker, and run 'attest recover repin --dry-run'.");
+            System.out.println(
+                    "Option: create any missing topic, stop every worker, and run 'attest recover repin --dry-run'.");
         }
         List<Integer> halted = log.selectHalted(List.of());
         for (int partition : halted) {
-            System.out.println("Task " + partition + ": " + Objects.requireNonNull(log.getControl().getTask(partition).halt()).reason());
+            System.out.println("Task " + partition + ": "
+                    + Objects.requireNonNull(log.getControl().getTask(partition).halt())
+                            .reason());
             CommitHeader last = log.findLastCommit(partition);
-            System.out.println(last == null ? "  The log has no readable last commit." : "  The log ends with commit " + last.sequence() + ", input " + DamagedLog.formatPositions(last.progress()) + ".");
+            System.out.println(
+                    last == null
+                            ? "  The log has no readable last commit."
+                            : "  The log ends with commit " + last.sequence() + ", input "
+                                    + DamagedLog.formatPositions(last.progress()) + ".");
         }
         if (!halted.isEmpty()) {
             System.out.println(OPTIONS);

@@ -18,12 +18,16 @@ final class MoveInput {
     static void movePositions(DamagedLog log, List<Integer> partitions, Map<String, Long> requested) {
         for (int partition : partitions) {
             CommitHeader last = log.findLastCommit(partition);
-            if (last == null) { continue; }
-            SortedMap<String, Long> targets = new TreeMap<>();
+            if (last == null) {
+                continue;
+            }
+            Map<String, Long> targets = new TreeMap<>();
             last.progress().positions().forEach((topic, position) -> {
                 OffsetRange range = getOffsets(log, topic, partition);
                 long nearest = Math.max(range.start(), Math.min(range.end(), position.offset()));
-                if (nearest != position.offset()) { targets.put(topic, nearest); }
+                if (nearest != position.offset()) {
+                    targets.put(topic, nearest);
+                }
             });
             requested.forEach((topic, offset) -> {
                 if (!last.progress().positions().containsKey(topic)) {
@@ -31,7 +35,8 @@ final class MoveInput {
                 }
                 OffsetRange range = getOffsets(log, topic, partition);
                 if (offset < range.start() || offset > range.end()) {
-                    throw new IllegalArgumentException("--offset " + offset + " is outside " + topic + "-" + partition + ": " + range.start() + " to " + range.end());
+                    throw new IllegalArgumentException("--offset " + offset + " is outside " + topic + "-" + partition
+                            + ": " + range.start() + " to " + range.end());
                 }
                 targets.put(topic, offset);
             });
@@ -40,19 +45,28 @@ final class MoveInput {
     }
 
     static OffsetRange getOffsets(DamagedLog log, String topic, int partition) {
-        return log.getSource().getLog().getOffsets(new TopicPartition(topic, partition)).join();
+        return log.getSource()
+                .getLog()
+                .getOffsets(new TopicPartition(topic, partition))
+                .join();
     }
 
     static void commitPositions(DamagedLog log, int partition, CommitHeader last, Map<String, Long> targets) {
-        if (targets.isEmpty()) { return; }
-        SortedMap<String, InputPosition> positions = new TreeMap<>(last.progress().positions());
+        if (targets.isEmpty()) {
+            return;
+        }
+        SortedMap<String, InputPosition> positions =
+                new TreeMap<>(last.progress().positions());
         targets.forEach((topic, offset) -> positions.put(topic, new InputPosition(offset, -1)));
         InputProgress progress = new InputProgress(positions, last.progress().streamTimeMs());
-        log.applyChange("move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to " + DamagedLog.formatPositions(progress), () -> {
-            try (OperatorSession session = new OperatorSession(log, partition)) {
-                session.requireLastCommit(last);
-                session.commit(List.of(session.getChain().createProgressCommit(progress)));
-            }
-        });
+        log.applyChange(
+                "move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to "
+                        + DamagedLog.formatPositions(progress),
+                () -> {
+                    try (OperatorSession session = new OperatorSession(log, partition)) {
+                        session.requireLastCommit(last);
+                        session.commit(List.of(session.getChain().createProgressCommit(progress)));
+                    }
+                });
     }
 }

@@ -5,6 +5,7 @@ import dev.attest.changelog.CommitReader;
 import dev.attest.commit.Participant;
 import dev.attest.commit.Session;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlView;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
@@ -22,8 +23,6 @@ import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-import dev.attest.control.ControlRecord.Placement;
-
 /** Holds a halted task by the workers' own protocol (claim, fence, barrier), so that the operator can commit for it. */
 final class OperatorSession implements AutoCloseable {
     private final DamagedLog log;
@@ -39,15 +38,19 @@ final class OperatorSession implements AutoCloseable {
         session = new Session(UUID.randomUUID(), writingLog, log.getScheduling());
         log.waitUntil("a transactional producer", session::isReady);
         HaltedTasks view = new HaltedTasks(log.getControl(), new WorkerId(UUID.randomUUID(), UUID.randomUUID()));
-        OwnershipContext context = new OwnershipContext(view.operator(), view, log.getControlWriter(), new Fencer(writingLog));
+        OwnershipContext context =
+                new OwnershipContext(view.operator(), view, log.getControlWriter(), new Fencer(writingLog));
         lease = new Lease(view.createPlacement(partition), session, UUID.randomUUID(), context, log.getScheduling());
         log.waitUntil("the claim on task " + partition, () -> lease.poll() != Lease.Status.PENDING);
         if (lease.poll() == Lease.Status.FAILED) {
             close();
-            throw new IllegalStateException("could not claim task " + partition + ", which must stay halted; run the command again");
+            throw new IllegalStateException(
+                    "could not claim task " + partition + ", which must stay halted; run the command again");
         }
         Barrier barrier = new Barrier(UUID.randomUUID());
-        long barrierOffset = writingLog.append(changelog, barrier.encodeKey(), barrier.encodeValue()).join();
+        long barrierOffset = writingLog
+                .append(changelog, barrier.encodeKey(), barrier.encodeValue())
+                .join();
         try (CommitReader reader = new CommitReader(log.getSource().openChangelog(partition), barrierOffset)) {
             reader.expectBarrier(barrier);
             log.waitUntil("the barrier of task " + partition, () -> reader.poll() == null && reader.hasPassedBarrier());
@@ -55,20 +58,30 @@ final class OperatorSession implements AutoCloseable {
         chain = new CommitChain(log.findLastCommit(partition), barrierOffset, session.getId(), lease.getClaimOffset());
     }
 
-    CommitChain getChain() { return chain; }
+    CommitChain getChain() {
+        return chain;
+    }
 
     /** Checks that the commit on which the action was planned, without a barrier, is the last one. */
     void requireLastCommit(@Nullable CommitHeader expected) {
         if (!Objects.equals(chain.parent(), expected)) {
-            throw new IllegalStateException(changelog + " has a newer commit than the action assumed; run the command again");
+            throw new IllegalStateException(
+                    changelog + " has a newer commit than the action assumed; run the command again");
         }
     }
 
     /** Commits {@code records} in one transaction. */
     void commit(List<CommitRecord> records) {
-        int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic())).maxRecordBytes();
+        int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
+                .maxRecordBytes();
         try {
-            session.commit(List.of(), records.stream().flatMap(record -> Participant.encodeRecord(record, changelog, maxPartBytes).stream()).toList()).join();
+            session.commit(
+                            List.of(),
+                            records.stream()
+                                    .flatMap(record ->
+                                            Participant.encodeRecord(record, changelog, maxPartBytes).stream())
+                                    .toList())
+                    .join();
         } catch (RuntimeException e) {
             session.end("the transaction failed");
             throw e;
@@ -76,7 +89,9 @@ final class OperatorSession implements AutoCloseable {
     }
 
     /** Deletes the changelog before this session's barrier. Requires a committed rebuild start at that offset. */
-    void deleteEarlierRecords() { log.getWritingLog().deleteRecords(changelog, chain.nextOffset()).join(); }
+    void deleteEarlierRecords() {
+        log.getWritingLog().deleteRecords(changelog, chain.nextOffset()).join();
+    }
 
     @Override
     public void close() {
@@ -87,7 +102,9 @@ final class OperatorSession implements AutoCloseable {
     /** The control topic, in which a published halt places its task with the operator and revokes every claim. */
     private record HaltedTasks(ControlView control, WorkerId operator) implements ControlView {
         Logged<Placement> createPlacement(int partition) {
-            List<Long> claims = control.getTask(partition).claims().stream().map(Logged::offset).toList();
+            List<Long> claims = control.getTask(partition).claims().stream()
+                    .map(Logged::offset)
+                    .toList();
             return new Logged<>(new Placement(partition, operator, List.of(), claims), -1);
         }
 
@@ -98,12 +115,18 @@ final class OperatorSession implements AutoCloseable {
         }
 
         @Override
-        public long getPosition() { return control.getPosition(); }
+        public long getPosition() {
+            return control.getPosition();
+        }
 
         @Override
-        public @Nullable Logged<ControlRecord.Beacon> getBeacon() { return control.getBeacon(); }
+        public @Nullable Logged<ControlRecord.Beacon> getBeacon() {
+            return control.getBeacon();
+        }
 
         @Override
-        public List<ControlRecord.Identity> getIdentities() { return control.getIdentities(); }
+        public List<ControlRecord.Identity> getIdentities() {
+            return control.getIdentities();
+        }
     }
 }

@@ -1,15 +1,14 @@
 package dev.attest.cli.recover;
 
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,7 +16,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "recover", description = "Explains each halt and its options, or carries one out. See docs/runbook.md.")
 public final class RecoverCommand implements Callable<Integer> {
-    @Parameters(arity = "0..1", paramLabel = "ACTION", description = "resume, set-aside, reseed, move-input or repin. Without one, only reports.")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "ACTION",
+            description = "resume, set-aside, reseed, move-input or repin. Without one, only reports.")
     String action = "";
 
     @Mixin
@@ -29,16 +31,27 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--partition", split = ",", paramLabel = "N", description = "Default: every halted task.")
     List<Integer> partitions = new ArrayList<>();
 
-    @Option(names = "--state-directory", paramLabel = "DIRECTORY", description = "A stopped worker's disk, for set-aside and reseed.")
-    @Nullable Path stateDirectory;
+    @Option(
+            names = "--state-directory",
+            paramLabel = "DIRECTORY",
+            description = "A stopped worker's disk, for set-aside and reseed.")
+    @Nullable
+    Path stateDirectory;
 
     @Option(names = "--topic", paramLabel = "TOPIC", description = "The input that move-input moves to --offset.")
-    @Nullable String topic;
+    @Nullable
+    String topic;
 
-    @Option(names = "--offset", paramLabel = "OFFSET", description = "Default: the nearest offset that the input still has.")
-    @Nullable Long offset;
+    @Option(
+            names = "--offset",
+            paramLabel = "OFFSET",
+            description = "Default: the nearest offset that the input still has.")
+    @Nullable
+    Long offset;
 
-    @Option(names = "--repeat-results", description = "Permits resume without a commit, and reseed from a disk that is behind the log.")
+    @Option(
+            names = "--repeat-results",
+            description = "Permits resume without a commit, and reseed from a disk that is behind the log.")
     boolean mayRepeatResults;
 
     @Override
@@ -48,13 +61,23 @@ public final class RecoverCommand implements Callable<Integer> {
         }
         try (DamagedLog log = new DamagedLog(connection.createConfig(), isDryRun)) {
             switch (action) {
-                case "" -> { return Diagnosis.printFindings(log) ? Main.FAILURE : Main.SUCCESS; }
+                case "" -> {
+                    return Diagnosis.printFindings(log) ? Main.FAILURE : Main.SUCCESS;
+                }
                 case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), mayRepeatResults);
                 case "set-aside" -> SetAside.moveCopies(log, partitions, getApplicationDirectory(log));
-                case "reseed" -> Reseed.writeCopies(log, log.selectHalted(partitions), getApplicationDirectory(log), mayRepeatResults);
-                case "move-input" -> MoveInput.movePositions(log, log.selectHalted(partitions), topic == null || offset == null ? Map.of() : Map.of(topic, offset));
+                case "reseed" ->
+                    Reseed.writeCopies(
+                            log, log.selectHalted(partitions), getApplicationDirectory(log), mayRepeatResults);
+                case "move-input" ->
+                    MoveInput.movePositions(
+                            log,
+                            log.selectHalted(partitions),
+                            topic == null || offset == null ? Map.of() : Map.of(topic, offset));
                 case "repin" -> Repin.replaceIdentity(log, connection);
-                default -> throw new IllegalArgumentException("unknown action '" + action + "': expected resume, set-aside, reseed, move-input or repin");
+                default ->
+                    throw new IllegalArgumentException(
+                            "unknown action '" + action + "': expected resume, set-aside, reseed, move-input or repin");
             }
             log.printSummary();
         }
@@ -62,9 +85,13 @@ public final class RecoverCommand implements Callable<Integer> {
     }
 
     private Path getApplicationDirectory(DamagedLog log) {
-        if (stateDirectory == null) { throw new IllegalArgumentException(action + " needs --state-directory"); }
+        if (stateDirectory == null) {
+            throw new IllegalArgumentException(action + " needs --state-directory");
+        }
         Path directory = stateDirectory.resolve(log.getTopics().applicationId());
-        if (!Files.isDirectory(directory)) { throw new IllegalArgumentException(directory + " does not exist"); }
+        if (!Files.isDirectory(directory)) {
+            throw new IllegalArgumentException(directory + " does not exist");
+        }
         return directory;
     }
 }

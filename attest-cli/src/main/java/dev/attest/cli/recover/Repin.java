@@ -1,7 +1,13 @@
 package dev.attest.cli.recover;
 
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.status.StatusSource;
+import dev.attest.config.KafkaScope;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.Identities;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
@@ -9,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -18,13 +23,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.status.StatusSource;
-import dev.attest.config.KafkaScope;
-import dev.attest.control.ControlRecord.Identity;
-import dev.attest.control.ControlRecord.PinnedTopic;
-import dev.attest.harness.cluster.ClusterAdmin;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -39,29 +37,48 @@ final class Repin {
         if (log.getControl().getIdentities().isEmpty()) {
             return List.of(log.getTopics().getControl().topic() + " has no identity record");
         }
-        return Stream.concat(listMissingTopics(log).stream().map(topic -> "topic " + topic + " does not exist"),
-            log.getControl().getIdentities().stream().map(pinned -> Identities.findLogChange(pinned, log.getActualIdentity())))
-            .filter(Objects::nonNull).distinct().toList();
+        return Stream.concat(
+                        listMissingTopics(log).stream().map(topic -> "topic " + topic + " does not exist"),
+                        log.getControl().getIdentities().stream()
+                                .map(pinned -> Identities.findLogChange(pinned, log.getActualIdentity())))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     private static List<String> listMissingTopics(DamagedLog log) {
-        return log.getTopics().listAll().stream().filter(topic -> !log.getDescription().topics().containsKey(topic)).toList();
+        return log.getTopics().listAll().stream()
+                .filter(topic -> !log.getDescription().topics().containsKey(topic))
+                .toList();
     }
 
     static void replaceIdentity(DamagedLog log, ConnectionOptions connection) {
-        if (listLogChanges(log).isEmpty()) { return; }
-        if (!listMissingTopics(log).isEmpty()) { throw new IllegalStateException("create these topics first: " + listMissingTopics(log)); }
+        if (listLogChanges(log).isEmpty()) {
+            return;
+        }
+        if (!listMissingTopics(log).isEmpty()) {
+            throw new IllegalStateException("create these topics first: " + listMissingTopics(log));
+        }
         StatusSource.requireStopped(log.getConfig());
         List<Identity> pinned = log.getControl().getIdentities();
         Identity actual = log.getActualIdentity();
         int taskCount = log.getSource().getPartitionCount();
-        List<Optional<CommitHeader>> lastCommits = IntStream.range(0, taskCount).mapToObj(partition -> Optional.ofNullable(log.findLastCommit(partition))).toList();
+        List<Optional<CommitHeader>> lastCommits = IntStream.range(0, taskCount)
+                .mapToObj(partition -> Optional.ofNullable(log.findLastCommit(partition)))
+                .toList();
         Set<String> resized = listChangedTopics(pinned, actual, PinnedTopic::partitionCount);
-        resized.removeIf(topic -> !topic.equals(log.getTopics().getChangelog()) && lastCommits.stream().flatMap(Optional::stream).noneMatch(last -> last.progress().positions().containsKey(topic)));
+        resized.removeIf(topic -> !topic.equals(log.getTopics().getChangelog())
+                && lastCommits.stream()
+                        .flatMap(Optional::stream)
+                        .noneMatch(last -> last.progress().positions().containsKey(topic)));
         if (!resized.isEmpty()) {
-            throw new IllegalStateException("the partition count of " + resized + " has changed, so keys can have moved away from their state. Start a new application ID, and fill it with 'attest import'");
+            throw new IllegalStateException(
+                    "the partition count of " + resized
+                            + " has changed, so keys can have moved away from their state. Start a new application ID, and fill it with 'attest import'");
         }
-        if (pinned.isEmpty()) { fenceAllSessions(log, connection); }
+        if (pinned.isEmpty()) {
+            fenceAllSessions(log, connection);
+        }
         Set<String> recreated = listChangedTopics(pinned, actual, PinnedTopic::id);
         for (int partition = 0; partition < taskCount; partition++) {
             if (recreated.contains(log.getTopics().getChangelog())) {
@@ -70,44 +87,70 @@ final class Repin {
                 rewindInputs(log, partition, lastCommits.get(partition).get(), recreated);
             }
         }
-        SortedMap<String, StoreDefinition.Kind> stores = new TreeMap<>();
+        TreeMap<String, StoreDefinition.Kind> stores = new TreeMap<>();
         pinned.forEach(identity -> stores.putAll(identity.stores()));
         Identity replacement = new Identity(actual.clusterId(), actual.topics(), stores);
         log.applyChange("pin the current topics " + actual.topics().keySet(), () -> {
             log.getControlWriter().append(replacement).join();
-            pinned.stream().filter(identity -> !identity.equals(replacement)).forEach(identity -> log.getControlWriter().appendTombstone(identity).join());
+            pinned.stream()
+                    .filter(identity -> !identity.equals(replacement))
+                    .forEach(identity ->
+                            log.getControlWriter().appendTombstone(identity).join());
         });
     }
 
-    private static Set<String> listChangedTopics(List<Identity> pinned, Identity actual, Function<PinnedTopic, Object> property) {
-        return pinned.stream().flatMap(identity -> identity.topics().entrySet().stream())
-            .filter(entry -> !property.apply(entry.getValue()).equals(property.apply(Objects.requireNonNull(actual.topics().get(entry.getKey())))))
-            .map(Map.Entry::getKey).collect(Collectors.toCollection(TreeSet::new));
+    private static Set<String> listChangedTopics(
+            List<Identity> pinned, Identity actual, Function<PinnedTopic, Object> property) {
+        return pinned.stream()
+                .flatMap(identity -> identity.topics().entrySet().stream())
+                .filter(entry -> !property.apply(entry.getValue())
+                        .equals(property.apply(
+                                Objects.requireNonNull(actual.topics().get(entry.getKey())))))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** An old position means nothing in a new topic, even if it is inside its range. */
     private static void rewindInputs(DamagedLog log, int partition, CommitHeader last, Set<String> recreated) {
-        SortedMap<String, Long> targets = new TreeMap<>();
-        recreated.stream().filter(last.progress().positions()::containsKey).forEach(topic -> targets.put(topic, MoveInput.getOffsets(log, topic, partition).start()));
+        Map<String, Long> targets = new TreeMap<>();
+        recreated.stream()
+                .filter(topic -> last.progress().positions().containsKey(topic))
+                .forEach(topic -> targets.put(
+                        topic, MoveInput.getOffsets(log, topic, partition).start()));
         if (!targets.isEmpty()) {
-            publishHalt(log, partition, "input " + targets.keySet() + " was recreated and will be read from its start. Resume the task, or move its input first");
+            publishHalt(
+                    log,
+                    partition,
+                    "input " + targets.keySet()
+                            + " was recreated and will be read from its start. Resume the task, or move its input first");
             MoveInput.commitPositions(log, partition, last, targets);
         }
     }
 
     private static void publishHalt(DamagedLog log, int partition, String reason) {
         log.applyChange("halt task " + partition + ": " + reason, () -> {
-            long offset = log.getControlWriter().append(new ControlRecord.Halt(partition, reason)).join();
-            log.waitUntil("the halt of task " + partition, () -> log.getControl().getPosition() > offset);
+            long offset = log.getControlWriter()
+                    .append(new ControlRecord.Halt(partition, reason))
+                    .join();
+            log.waitUntil(
+                    "the halt of task " + partition, () -> log.getControl().getPosition() > offset);
         });
     }
 
     /** The claims were lost with the control topic, so no later owner would fence their sessions. */
     private static void fenceAllSessions(DamagedLog log, ConnectionOptions connection) {
         try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
-            List<UUID> sessionIds = ClusterAdmin.getResult(admin.listTransactions().all()).stream()
-                .flatMap(listing -> log.getTopics().findSessionId(listing.transactionalId()).stream()).toList();
-            log.applyChange("fence " + sessionIds.size() + " session(s)", () -> sessionIds.stream().map(log.getWritingLog()::fence).toList().forEach(CompletableFuture::join));
+            List<UUID> sessionIds = ClusterAdmin.getResult(
+                            admin.listTransactions().all())
+                    .stream()
+                    .flatMap(listing -> log.getTopics().findSessionId(listing.transactionalId()).stream())
+                    .toList();
+            log.applyChange(
+                    "fence " + sessionIds.size() + " session(s)",
+                    () -> sessionIds.stream()
+                            .map(log.getWritingLog()::fence)
+                            .toList()
+                            .forEach(CompletableFuture::join));
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.attest.cli.recover;
 
+import dev.attest.cli.state.ApplicationDirectory;
+import dev.attest.cli.state.CopyAudit;
 import dev.attest.runtime.Clock;
 import dev.attest.store.StateDirectory;
 import dev.attest.task.Verdict;
@@ -7,10 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
-
-import dev.attest.cli.state.ApplicationDirectory;
-import dev.attest.cli.state.CopyAudit;
 
 /** Moves copies that contradict the log out of a worker's way, so that it rebuilds them. Deletes nothing. */
 final class SetAside {
@@ -26,7 +26,9 @@ final class SetAside {
                 Path copy = path.resolve(Integer.toString(partition));
                 if (verdict.kind() == Verdict.Kind.HALT && Files.exists(copy)) {
                     Path target = targetDirectory.resolve(copy.getFileName());
-                    log.applyChange("move " + copy + " to " + target + ", because " + verdict.reason(), () -> moveDirectory(copy, target));
+                    log.applyChange(
+                            "move " + copy + " to " + target + ", because " + verdict.reason(),
+                            () -> moveDirectory(copy, target));
                 }
             }
         }
@@ -35,7 +37,7 @@ final class SetAside {
     private static void moveDirectory(Path source, Path target) {
         try {
             Files.createDirectories(target.getParent());
-            Files.move(source, target, java.nio.file.StandardCopyOption.ATOMIC_MOVE);
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

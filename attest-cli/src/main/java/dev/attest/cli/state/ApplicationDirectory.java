@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** One application's part of a state directory, opened for reading. */
-record ApplicationDirectory(Path path) {
+public record ApplicationDirectory(Path path) {
     /** Returns the applications' directories in {@code stateDirectory}, by name. */
     static List<ApplicationDirectory> listApplications(Path stateDirectory) {
         if (!Files.isDirectory(stateDirectory)) {
@@ -27,7 +27,7 @@ record ApplicationDirectory(Path path) {
     }
 
     /** Returns the tasks that have any file, so that one which lost its manifest is included. */
-    List<Integer> listPartitions() {
+    public List<Integer> listPartitions() {
         return listEntries(path).stream()
                 .filter(task -> task.getFileName().toString().matches("0|[1-9][0-9]{0,8}"))
                 .filter(task -> Files.isDirectory(task) && !listEntries(task).isEmpty())
@@ -36,7 +36,7 @@ record ApplicationDirectory(Path path) {
                 .toList();
     }
 
-    TaskInspector createInspector() {
+    public TaskInspector createInspector() {
         return new TaskInspector(new LocalFileSystem(), path);
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.cli.state;
 
+import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.config.AttestConfig;
@@ -11,8 +12,8 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
-import dev.attest.runtime.Clock;
-import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.TaskIdentity;
 import java.time.Duration;
@@ -26,7 +27,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the commits of an application's changelog with blocking calls. It writes no barrier and takes no claim. */
-final class ChangelogSource implements AutoCloseable {
+public final class ChangelogSource implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
     private static final long POLL_INTERVAL_MS = 50;
     private static final int SPAN_FACTOR = 8;
@@ -37,7 +38,7 @@ final class ChangelogSource implements AutoCloseable {
     private final String clusterId;
     private final LogDescription.Topic topic;
 
-    ChangelogSource(AttestConfig config) {
+    public ChangelogSource(AttestConfig config) {
         topicName = new Topics(config.getApplicationId(), List.of(), List.of(), List.of()).getChangelog();
         log = KafkaLog.connect(config, config.getApplicationId());
         LogDescription description = log.describeTopics(List.of(topicName)).join();
@@ -48,24 +49,28 @@ final class ChangelogSource implements AutoCloseable {
         reader = log.openReader(LogReader.Purpose.CHANGELOG);
     }
 
-    int getPartitionCount() {
+    public Log getLog() {
+        return log;
+    }
+
+    public int getPartitionCount() {
         return topic.getPartitionCount();
     }
 
-    TaskIdentity getIdentity(int partition) {
+    public TaskIdentity getIdentity(int partition) {
         return new TaskIdentity(clusterId, topic.id(), partition);
     }
 
-    Changelog openChangelog(int partition) {
-        return new Changelog(new TopicPartition(topicName, partition), log, reader, new Wakeups());
+    public Changelog openChangelog(int partition) {
+        return new Changelog(new TopicPartition(topicName, partition), log, reader, new BlockingScheduling());
     }
 
-    static OffsetRange getOffsets(Changelog changelog) {
+    public static OffsetRange getOffsets(Changelog changelog) {
         return changelog.log().getOffsets(changelog.partition()).join();
     }
 
     /** Returns the last commit below the last stable offset, or null. */
-    static @Nullable CommittedRecord findLastCommit(Changelog changelog) {
+    public static @Nullable CommittedRecord findLastCommit(Changelog changelog) {
         OffsetRange range = getOffsets(changelog);
         AtomicReference<@Nullable CommittedRecord> last = new AtomicReference<>();
         long startOffset = range.end();
@@ -74,6 +79,19 @@ final class ChangelogSource implements AutoCloseable {
             readCommits(changelog, startOffset, startOffset, last::set);
         }
         return last.get();
+    }
+
+    /** Reads the commits after {@code anchor}, or throws {@code LogDamageException} unless they extend it. */
+    public static void readDescendants(Changelog changelog, CommitPoint anchor, Consumer<CommittedRecord> action) {
+        ChainCheck chain = new ChainCheck(changelog.partition(), anchor);
+        if (anchor.offset() < getOffsets(changelog).end()) {
+            readCommits(changelog, anchor.offset(), anchor.offset() + 1, commit -> {
+                if (chain.accept(commit)) {
+                    action.accept(commit);
+                }
+            });
+        }
+        chain.checkAnchored();
     }
 
     /** Reads from {@code startOffset} up to a recent last stable offset, and at least up to {@code minimumEnd}. */
@@ -109,23 +127,5 @@ final class ChangelogSource implements AutoCloseable {
     @Override
     public void close() {
         log.close();
-    }
-
-    /** Unparks the thread that opened the changelog. */
-    private static final class Wakeups implements Scheduling {
-        private final Thread thread = Thread.currentThread();
-
-        @Override
-        public long getNowMs() {
-            return Clock.SYSTEM.getMonotonicMs();
-        }
-
-        @Override
-        public void scheduleStep(long delayMs) {}
-
-        @Override
-        public void wake() {
-            LockSupport.unpark(thread);
-        }
     }
 }

@@ -42,7 +42,7 @@ public final class ResetCommand implements Runnable {
     public void run() {
         AttestConfig config = connection.createConfig();
         String applicationId = config.getApplicationId();
-        requireStopped(config);
+        StatusSource.requireStopped(config);
         try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
             Topics topics = new ApplicationProgram(new JobOptions().createApplication(), applicationId).getTopics();
             List<String> internalTopics = listInternalTopics(admin, topics);
@@ -58,19 +58,6 @@ public final class ResetCommand implements Runnable {
             System.out.println(
                     "Input and output topics stay, so the next start repeats the results of all retained input.");
             System.out.println("Before that start, delete " + applicationId + "/ in every worker's state directory.");
-        }
-    }
-
-    private static void requireStopped(AttestConfig config) {
-        try (StatusSource source = new StatusSource(config)) {
-            List<String> names = source.findStatus().stream()
-                    .flatMap(status -> status.workers().stream())
-                    .map(row -> row.worker().name())
-                    .toList();
-            if (!names.isEmpty()) {
-                throw new IllegalStateException("application " + config.getApplicationId()
-                        + " is running: stop these workers first: " + String.join(", ", names));
-            }
         }
     }
 

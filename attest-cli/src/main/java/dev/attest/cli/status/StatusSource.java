@@ -68,6 +68,20 @@ public final class StatusSource implements AutoCloseable {
         return Objects.requireNonNull(match.get());
     }
 
+    /** Throws {@link IllegalStateException} if a worker of the application is alive. */
+    public static void requireStopped(AttestConfig config) {
+        try (StatusSource source = new StatusSource(config)) {
+            List<String> names = source.findStatus().stream()
+                    .flatMap(status -> status.workers().stream())
+                    .map(row -> row.worker().name())
+                    .toList();
+            if (!names.isEmpty()) {
+                throw new IllegalStateException("application " + config.getApplicationId()
+                        + " is running: stop these workers first: " + String.join(", ", names));
+            }
+        }
+    }
+
     @Override
     public void close() {
         log.close();

@@ -39,7 +39,7 @@ public final class PaymentsJob implements AutoCloseable {
     private final Duration window;
     private final Workload workload;
     private final StatusSource statusSource;
-    private final Checker checker;
+    private Checker checker;
     private final Map<String, String> settings = new TreeMap<>();
     private final List<ChildProcess> workers = new ArrayList<>();
     private LoadGenerator load;
@@ -62,8 +62,18 @@ public final class PaymentsJob implements AutoCloseable {
         cluster.createTopic(getInputTopic(), partitionCount);
         cluster.createTopic(getOutputTopic(), partitionCount);
         statusSource = new StatusSource(cluster.getBootstrapServers(), applicationId);
-        checker = Checker.start(
+        checker = startChecker();
+    }
+
+    private Checker startChecker() {
+        return Checker.start(
                 new CheckSettings(cluster.getBootstrapServers(), getInputTopic(), getOutputTopic()).setWindow(window));
+    }
+
+    /** Checks the topics from their start again, after the log has lost results that were already read. */
+    public void restartChecker() {
+        checker.close();
+        checker = startChecker();
     }
 
     public String getApplicationId() {

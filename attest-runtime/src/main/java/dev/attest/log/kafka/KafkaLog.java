@@ -20,7 +20,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -84,6 +83,15 @@ public final class KafkaLog implements Log {
         }
     }
 
+    /** Returns a log on which a tool may fence and commit. It creates nothing and refuses nothing. Blocks. */
+    public static KafkaLog connectForWriting(AttestConfig config, Topics topics) {
+        KafkaLog log = new KafkaLog(config, topics);
+        log.guardMarkers(new ClusterInspector(log.backgroundAdmin)
+                .describeCluster(topics.listAll())
+                .join());
+        return log;
+    }
+
     /** Returns a log for tools, without checking or creating anything. */
     public static KafkaLog connect(AttestConfig config, String applicationId) {
         return new KafkaLog(config, new Topics(applicationId, List.of(), List.of(), List.of()));
@@ -109,14 +117,14 @@ public final class KafkaLog implements Log {
                 () -> addChild(() -> new KafkaTransactionWriter(children::remove))
                         .initialise(
                                 () -> new TransactionalProducer(
-                                        settings.createWriterSettings(getTransactionalId(sessionId)),
+                                        settings.createWriterSettings(topics.getTransactionalId(sessionId)),
                                         () -> markerGuard),
                                 listTransactionalTopics()));
     }
 
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
-        String transactionalId = getTransactionalId(sessionId);
+        String transactionalId = topics.getTransactionalId(sessionId);
         MarkerGuard guard = markerGuard;
         return Futures.translate(
                 "fence session " + sessionId,
@@ -191,12 +199,12 @@ public final class KafkaLog implements Log {
                     .flatMap(topic -> IntStream.range(0, topic.getPartitionCount())
                             .mapToObj(index -> new TopicPartition(topic.getName(), index)))
                     .toList();
-            Pattern sessionIds = Pattern.compile(Pattern.quote(topics.applicationId()) + "-[0-9a-f-]{36}");
+
             MarkerGuard guard = new MarkerGuard(
                     failoverAdmin,
                     settings.createAdminSettings("marker"),
                     partitions,
-                    sessionIds.asMatchPredicate(),
+                    id -> topics.findSessionId(id).isPresent(),
                     task -> Futures.createThread("marker", task));
             children.add(guard::close);
             markerGuard = guard;
@@ -219,10 +227,6 @@ public final class KafkaLog implements Log {
         T child = factory.get();
         children.add(child);
         return child;
-    }
-
-    private String getTransactionalId(UUID sessionId) {
-        return topics.applicationId() + "-" + sessionId;
     }
 
     private LogDescription createDescription(String clusterId, NavigableMap<String, TopicState> states) {

@@ -1,0 +1,61 @@
+package dev.attest.cli.state;
+
+import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.log.OffsetRange;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.Evidence;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskReport;
+import dev.attest.store.engine.TaskInspector;
+import dev.attest.task.Verdict;
+import dev.attest.task.Verdict.Kind;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Predicts the verdict on a stopped worker's copy, without a claim or a barrier. */
+public final class CopyAudit {
+    private CopyAudit() {}
+
+    public static Verdict auditCopy(TaskInspector inspector, ChangelogSource source, int partition, boolean isDeep) {
+        if (partition >= source.getPartitionCount()) {
+            return new Verdict(Kind.HALT, "the changelog has only " + source.getPartitionCount() + " partitions");
+        }
+        TaskIdentity identity = source.getIdentity(partition);
+        TaskReport report = isDeep ? inspector.verifyTaskContent(identity) : inspector.verifyTask(identity);
+        if (report.evidence().kind() == Evidence.Kind.FOREIGN) {
+            return new Verdict(Kind.HALT, report.evidence().detail());
+        }
+        try {
+            return compareWithLog(report, source.openChangelog(partition));
+        } catch (LogDamageException e) {
+            return new Verdict(Kind.HALT, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Verdict compareWithLog(TaskReport report, Changelog changelog) {
+        // The log start is read first: it never passes the rebuild start of a later commit.
+        OffsetRange range = ChangelogSource.getOffsets(changelog);
+        CommittedRecord last = ChangelogSource.findLastCommit(changelog);
+        changelog.checkLogStart(
+                range.start(), last == null ? null : last.record().getHeader());
+        TaskReport.Content content = report.content();
+        if (content == null) {
+            return new Verdict(Kind.REBUILD, report.evidence().detail());
+        }
+        String commit = ChainCheck.describe(content.commit());
+        long offset = content.commit().offset();
+        if (offset < range.start()) {
+            return new Verdict(Kind.REBUILD, commit + " is older than the log start, offset " + range.start());
+        }
+
+        AtomicLong laterCount = new AtomicLong();
+        ChangelogSource.readDescendants(changelog, content.commit(), next -> laterCount.incrementAndGet());
+        if (!content.isComplete()) {
+            return new Verdict(Kind.REBUILD, "an interrupted rebuild can resume from " + commit);
+        }
+        return laterCount.get() == 0
+                ? new Verdict(Kind.REUSE, commit + " is the last one")
+                : new Verdict(Kind.REPLAY, commit + " is " + laterCount + " commit(s) behind");
+    }
+}

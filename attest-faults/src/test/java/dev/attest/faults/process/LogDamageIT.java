@@ -1,0 +1,217 @@
+package dev.attest.faults.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.Workload;
+import dev.attest.task.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When the log itself is damaged, workers halt, keep their files and name the cause, and the runbook's steps work. */
+class LogDamageIT {
+    private static final int PARTITION_COUNT = 2;
+    private static final int EVENT_COUNT = 4_000;
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static LocalCluster cluster;
+
+    @BeforeAll
+    static void startBroker() {
+        cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
+    }
+
+    @Test
+    void reseedsATruncatedChangelog() {
+        try (PaymentsJob job = createJob("truncated")) {
+            ChildProcess worker = runAndStop(job);
+            deleteRecords("truncated-changelog", 2);
+            waitForHalt(job, worker.start(), "records were deleted");
+            assertThat(job.runCommand("recover").requireExitCode(1))
+                    .contains("Task 0:", "reseed")
+                    .doesNotContain("Task 1:");
+            assertThat(job.runCommand("recover", "reseed", getDiskOption(job)).requireExitCode(1))
+                    .contains("is locked");
+            worker.stop();
+            assertThat(job.runCommand("recover", "reseed", getDiskOption(job), "--dry-run")
+                            .requireExitCode(0))
+                    .contains("Would write");
+            assertThat(getOffset("truncated-changelog", OffsetSpec.earliest())).isEqualTo(2);
+            job.runCommand("recover", "reseed", getDiskOption(job)).requireExitCode(0);
+            resumeAndCheck(job, worker);
+        }
+    }
+
+    @Test
+    void reseedsARecreatedChangelog() {
+        try (PaymentsJob job = createJob("recreated")) {
+            ChildProcess worker = runAndStop(job);
+            deleteTopic("recreated-changelog");
+            waitForHalt(job, worker.start(), "recreated-changelog was recreated");
+            assertThat(job.runCommand("recover", "repin").requireExitCode(1)).contains("is running");
+            worker.stop();
+            job.runCommand("recover", "repin").requireExitCode(0);
+            assertThat(job.runCommand("recover", "resume").requireExitCode(1)).contains("Reseed them first");
+            job.runCommand("recover", "reseed", getDiskOption(job)).requireExitCode(0);
+            assertThat(job.runCommand("recover", "set-aside", getDiskOption(job))
+                            .requireExitCode(0))
+                    .contains("2 change(s) made");
+            resumeAndCheck(job, worker);
+        }
+    }
+
+    @Test
+    void repinsARecreatedControlTopic() {
+        try (PaymentsJob job = createJob("unpinned")) {
+            ChildProcess worker = runAndStop(job);
+            deleteTopic("unpinned-control");
+            waitForHalt(job, worker.start(), "has no identity record");
+            worker.stop();
+            assertThat(job.runCommand("recover", "repin").requireExitCode(0)).contains("fence");
+            resumeAndCheck(job, worker);
+        }
+    }
+
+    @Test
+    void skipsTrimmedInputOnlyWhenTold() {
+        try (PaymentsJob job = createJob("trimmed")) {
+            ChildProcess worker = runAndStop(job);
+            job.sendEvents(EVENT_COUNT);
+            long end = getOffset(job.getInputTopic(), OffsetSpec.latest());
+            long resultsEnd = getOffset(job.getOutputTopic(), OffsetSpec.latest());
+            deleteRecords(job.getInputTopic(), end - 10);
+            waitForHalt(job, worker.start(), job.getInputTopic());
+            assertThat(getOffset(job.getOutputTopic(), OffsetSpec.latest())).isEqualTo(resultsEnd);
+            assertThat(job.runCommand("recover", "move-input").requireExitCode(0))
+                    .contains(job.getInputTopic() + " at " + (end - 10));
+            job.runCommand("recover", "resume").requireExitCode(0);
+            // Ten results and one commit marker.
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(2))
+                    .until(() -> getOffset(job.getOutputTopic(), OffsetSpec.latest()) == resultsEnd + 11);
+        }
+    }
+
+    @Test
+    void haltsWhenTheInputGainsPartitions() {
+        try (PaymentsJob job = createJob("resized")) {
+            job.setProperty("log.check.interval.ms", 1_000);
+            ChildProcess worker = runAndStop(job).start();
+            job.waitForVerdicts();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .createPartitions(Map.of(job.getInputTopic(), NewPartitions.increaseTo(3)))
+                    .all());
+            waitForHalt(job, worker, "has 3 partitions");
+            worker.stop();
+            assertThat(job.runCommand("recover", "repin").requireExitCode(1)).contains("attest import");
+        }
+    }
+
+    /** The broker returns with an older copy of its disk, as after a power loss without fsync. */
+    @Test
+    void rebuildsFromALogThatLostCommits(@TempDir Path ownDirectory) throws IOException {
+        try (LocalCluster ownCluster = LocalCluster.start(ownDirectory, 1, BrokerOptions.createForTests());
+                PaymentsJob job = new PaymentsJob(
+                        ownCluster, ownDirectory, "lost", PARTITION_COUNT, Duration.ofDays(7), Workload.DEFAULT)) {
+            ChildProcess worker = runAndStop(job);
+            job.sendEvents(EVENT_COUNT);
+            ChildProcess broker = ownCluster.getBrokers().get(0);
+            Path data = ownCluster.getNodes().get(0).getDataDirectory();
+            broker.stop();
+            CommandResult.runCommand("", List.of("cp", "-a", data.toString(), data + ".old"))
+                    .requireExitCode(0);
+            broker.start();
+            ownCluster.waitForBrokers();
+            worker.start();
+            job.checkResults();
+            worker.stop();
+            broker.stop();
+            Files.move(data, Path.of(data + ".lost"));
+            Files.move(Path.of(data + ".old"), data);
+            broker.start();
+            ownCluster.waitForBrokers();
+
+            waitForHalt(job, worker.start(), "the disk is ahead of the log");
+            worker.stop();
+            job.runCommand("recover", "set-aside", getDiskOption(job)).requireExitCode(0);
+            job.runCommand("recover", "resume").requireExitCode(0);
+            worker.start();
+            assertThat(job.waitForVerdicts()).containsOnly(Verdict.Kind.REBUILD);
+            job.restartChecker();
+            job.resendAndCheck();
+        }
+    }
+
+    private static PaymentsJob createJob(String applicationId) {
+        return new PaymentsJob(
+                cluster, directory, applicationId, PARTITION_COUNT, Duration.ofDays(7), Workload.DEFAULT);
+    }
+
+    private static ChildProcess runAndStop(PaymentsJob job) {
+        ChildProcess worker = job.startWorker();
+        for (int round = 0; round < 2; round++) {
+            job.sendEvents(EVENT_COUNT);
+            job.checkResults();
+        }
+        worker.stop();
+        return worker;
+    }
+
+    private static void waitForHalt(PaymentsJob job, ChildProcess worker, String cause) {
+        Awaitility.await()
+                .atMost(Duration.ofMinutes(2))
+                .pollInSameThread()
+                .untilAsserted(() -> assertThat(worker.readLog().lines())
+                        .anyMatch(line -> line.contains("Task 0: HALT") && line.contains(cause)));
+        assertThat(job.runCommand("status").output()).contains("HALT");
+        assertThat(worker.readLog()).doesNotContain("deleting the local state");
+        assertThat(job.getTaskDirectory(0, 0)).isNotEmptyDirectory();
+    }
+
+    private static void resumeAndCheck(PaymentsJob job, ChildProcess worker) {
+        job.runCommand("recover", "resume").requireExitCode(0);
+        job.runCommand("recover").requireExitCode(0);
+        worker.start();
+        job.resendAndCheck();
+    }
+
+    private static String getDiskOption(PaymentsJob job) {
+        return "--state-directory=" + job.getStateDirectory(0);
+    }
+
+    private static long getOffset(String topic, OffsetSpec spec) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        return ClusterAdmin.getResult(
+                        cluster.getAdmin().listOffsets(Map.of(partition, spec)).partitionResult(partition))
+                .offset();
+    }
+
+    private static void deleteRecords(String topic, long offset) {
+        ClusterAdmin.getResult(cluster.getAdmin()
+                .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+                .all());
+    }
+
+    private static void deleteTopic(String topic) {
+        ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of(topic)).all());
+    }
+}
