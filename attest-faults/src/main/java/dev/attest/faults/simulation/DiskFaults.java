@@ -66,7 +66,7 @@ record DiskFaults(Environment environment, Fleet fleet, FaultSchedule schedule) 
         List<Path> files = disk.device().listFiles().stream()
                 .filter(file -> file.getNameCount() > StateDisk.DIRECTORY.getNameCount() + 1)
                 .toList();
-        if (files.isEmpty()) {
+        if (files.isEmpty() || !disk.foreignPartitions().isEmpty()) {
             return;
         }
         Path file = getScheduler().drawElement(files);
@@ -104,6 +104,10 @@ record DiskFaults(Environment environment, Fleet fleet, FaultSchedule schedule) 
     }
 
     private StateDisk takeSnapshot(Machine machine) {
+        if (!machine.getDisk().foreignPartitions().isEmpty()) {
+            // Only the original foreign disk is ever replaced.
+            return StateDisk.createEmpty(environment.drawSeed());
+        }
         StateDisk snapshot = machine.getDisk().copy(environment.drawSeed());
         snapshot.device().losePower();
         return snapshot;

@@ -15,6 +15,7 @@ enum Fault {
     PROCESS_PAUSE(3, true, (faults, machine) -> faults.processes().pauseProcess(machine)),
     THREAD_PAUSE(3, true, (faults, machine) -> faults.processes().pauseThread(machine)),
     PAUSE_AFTER_TRANSITION(3, true, (faults, machine) -> faults.processes().pauseAfterTransition(machine)),
+    STATE_READ(1, true, (faults, machine) -> faults.processes().readCommitted(machine)),
     CLOCK_JUMP(1, true, (faults, machine) -> faults.processes().jumpClock(machine)),
     NETWORK_PARTITION(3, true, (faults, machine) -> faults.network().partitionWorker(machine)),
     LOST_MESSAGES(2, true, (faults, machine) -> faults.network().loseMessages(machine)),
@@ -28,10 +29,13 @@ enum Fault {
     DAMAGED_FILE(2, false, (faults, machine) -> faults.disks().damageFile(machine)),
     OLD_DISK(1, false, (faults, machine) -> faults.disks().rollBackLater(machine)),
     CLONED_DISK(1, false, (faults, machine) -> faults.disks().cloneDisk(machine)),
-    LOST_DISK(1, false, (faults, machine) -> faults.disks().loseDisk(machine));
+    LOST_DISK(1, false, (faults, machine) -> faults.disks().loseDisk(machine)),
+    FOREIGN_DISK(1, false, (faults, machine) -> faults.operator().mountForeignDisk(machine)),
+    UNSAFE_SETTING(1, true, (faults, machine) -> faults.operator().makeSettingUnsafe()),
+    FAILING_PROCESSOR(1, true, (faults, machine) -> faults.operator().deployFailingProcessor());
 
     /** The injectors of one simulation. */
-    record Injectors(ProcessFaults processes, NetworkFaults network, DiskFaults disks) {}
+    record Injectors(ProcessFaults processes, NetworkFaults network, DiskFaults disks, OperatorFaults operator) {}
 
     private final int weight;
     private final boolean keepsEvidence;

@@ -29,7 +29,8 @@ final class FaultSchedule {
         Fault.Injectors injectors = new Fault.Injectors(
                 new ProcessFaults(environment, fleet, this),
                 new NetworkFaults(environment, fleet, this),
-                new DiskFaults(environment, fleet, this));
+                new DiskFaults(environment, fleet, this),
+                new OperatorFaults(environment, fleet, this));
         scheduleFault(weighted, injectors);
     }
 

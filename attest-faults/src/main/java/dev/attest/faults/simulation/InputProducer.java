@@ -11,7 +11,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Appends skewed bursts of input, some in transactions that stay open for a while and some of which abort. */
 final class InputProducer {
-    private static final int MAX_BURST_SIZE = 30;
     private static final long MAX_TRANSACTION_MS = 500;
 
     private final Environment environment;
@@ -58,7 +57,7 @@ final class InputProducer {
     private void appendBurst() {
         List<ProducerRecord<byte[], byte[]>> records = Stream.generate(
                         () -> createInput(Math.min(environment.drawPartition(), environment.drawPartition())))
-                .limit(1 + scheduler.drawLogUniform(MAX_BURST_SIZE))
+                .limit(1 + scheduler.drawLogUniform(environment.scenario().maxBurstSize()))
                 .toList();
         if (scheduler.drawChance(0.8)) {
             records.forEach(environment.cluster()::append);

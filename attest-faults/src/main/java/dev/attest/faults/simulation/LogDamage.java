@@ -2,12 +2,14 @@ package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.History;
 import dev.attest.log.Topics;
+import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -17,6 +19,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  */
 enum LogDamage {
     LOST_CHANGELOG_TAIL,
+    REPLACED_LAST_COMMIT,
+    FORKED_CHANGELOG,
     TRIMMED_CHANGELOG,
     RECREATED_CHANGELOG,
     RECREATED_CONTROL_TOPIC,
@@ -27,7 +31,10 @@ enum LogDamage {
 
     /** Returns whether running workers must notice the damage too, and not only those that start after it. */
     boolean isDetectedWhileRunning() {
-        return this != TRIMMED_CHANGELOG && this != TRIMMED_INPUT && this != LOST_INPUT_TAIL && this != RECREATED_INPUT;
+        return switch (this) {
+            case LOST_CHANGELOG_TAIL, RECREATED_CHANGELOG, RECREATED_CONTROL_TOPIC, ADDED_INPUT_PARTITION -> true;
+            default -> false;
+        };
     }
 
     /** Returns whether the input may continue. Otherwise its offsets would repeat, which the model cannot follow. */
@@ -51,6 +58,11 @@ enum LogDamage {
         SimulatedPartition changelog = environment.getPartition(topics.getChangelog(), partition);
         switch (this) {
             case LOST_CHANGELOG_TAIL -> changelog.loseTail(last.offset() - scheduler.drawLogUniform(last.offset()));
+            case REPLACED_LAST_COMMIT -> {
+                changelog.loseTail(last.offset());
+                appendSibling(environment, history, partition, last);
+            }
+            case FORKED_CHANGELOG -> appendSibling(environment, history, partition, last);
             case TRIMMED_CHANGELOG ->
                 changelog.deleteBefore(scheduler
                                 .getRandom()
@@ -74,8 +86,24 @@ enum LogDamage {
             case ADDED_INPUT_PARTITION -> environment.cluster().addPartition(inputTopic);
         }
         return switch (this) {
-            case LOST_CHANGELOG_TAIL, TRIMMED_CHANGELOG, LOST_INPUT_TAIL, TRIMMED_INPUT -> List.of(partition);
+            case LOST_CHANGELOG_TAIL,
+                    REPLACED_LAST_COMMIT,
+                    FORKED_CHANGELOG,
+                    TRIMMED_CHANGELOG,
+                    LOST_INPUT_TAIL,
+                    TRIMMED_INPUT -> List.of(partition);
             default -> IntStream.range(0, scenario.taskCount()).boxed().toList();
         };
+    }
+
+    /** Appends another child of the parent of {@code last}, as an owner that had not seen {@code last} would. */
+    private static void appendSibling(Environment environment, History history, int partition, CommitPoint last) {
+        CommitPoint parent = history.getCommit(partition, last.header().sequence() - 1);
+        new CommitChain(parent == null ? null : parent.header(), 0, new UUID(0, 0), 0)
+                .createProgressCommit(last.header().progress())
+                .encodeParts(environment.scenario().maxRecordBytes())
+                .forEach(part -> environment
+                        .cluster()
+                        .append(new ProducerRecord<>(environment.getTopics().getChangelog(), partition, null, part)));
     }
 }

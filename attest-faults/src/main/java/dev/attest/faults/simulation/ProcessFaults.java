@@ -25,6 +25,11 @@ record ProcessFaults(Environment environment, Fleet fleet, FaultSchedule schedul
         FaultSchedule.applyToProcess(machine, WorkerProcess::requestStop);
     }
 
+    /** Not a fault, but it comes at the same random times. */
+    void readCommitted(Machine machine) {
+        FaultSchedule.applyToProcess(machine, process -> process.readCommitted(environment.drawPartition()));
+    }
+
     void scaleOut() {
         getScheduler().drawElement(fleet.machines()).setEnabled(true);
     }

@@ -29,7 +29,9 @@ final class ProcessObserver implements WorkerListener {
         this.workerName = workerName;
         this.disk = disk;
         this.environment = environment;
-        hasHadDiskFault = !disk.damagedPartitions().isEmpty() || disk.device().isCapacityLimited();
+        hasHadDiskFault = !disk.damagedPartitions().isEmpty()
+                || !disk.foreignPartitions().isEmpty()
+                || disk.device().isCapacityLimited();
     }
 
     Copy getCopy(int partition) {

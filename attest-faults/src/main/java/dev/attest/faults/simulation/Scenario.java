@@ -31,6 +31,7 @@ record Scenario(
         long maxThreadDelayMs,
         long maxJobDelayMs,
         long maxInputGapMs,
+        int maxBurstSize,
         long eventTimeRate,
         long faultPeriodMs,
         long meanFaultGapMs,
@@ -49,7 +50,7 @@ record Scenario(
                 .filter(fault -> logDamage == null || fault.keepsEvidence())
                 .toList();
         return new Scenario(
-                random.nextInt(1, 7),
+                random.nextInt(1, scheduler.drawChance(0.05) ? 25 : 7),
                 workerCount,
                 random.nextInt(3),
                 drawSettings(scheduler, logDamage == null ? random.nextInt(3) : workerCount - 1),
@@ -61,6 +62,7 @@ record Scenario(
                 scheduler.drawElement(List.of(0L, 2L, 20L)),
                 scheduler.drawElement(List.of(0L, 10L, 300L)),
                 scheduler.drawElement(List.of(100L, 300L, 1_000L)),
+                scheduler.drawChance(0.03) ? 500 : 30,
                 scheduler.drawElement(List.of(1L, 1L, 5L, 30L)),
                 random.nextLong(5_000, 80_000),
                 scheduler.drawElement(List.of(100L, 300L, 600L, 1_500L)),

@@ -2,23 +2,35 @@ package dev.attest.faults.simulation;
 
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
+import java.util.List;
 
 /** One process's clock: it has its own origin and rate, and can jump. Its monotonic time only jumps forward. */
 final class SkewedClock implements Clock {
+    private static final long MAX_LEAD_MS = 5;
+
     private final Scheduler scheduler;
     private final long ratePercent;
+    private final double tickProbability;
+    private long lastMs;
     private long monotonicOffsetMs;
     private long epochOffsetMs;
 
     SkewedClock(Scheduler scheduler) {
         this.scheduler = scheduler;
         ratePercent = scheduler.getRandom().nextLong(90, 111);
+        tickProbability = scheduler.drawElement(List.of(0.0, 0.05, 0.5));
         monotonicOffsetMs = scheduler.getRandom().nextLong(-1_000_000_000, 1_000_000_000);
     }
 
     @Override
     public long getMonotonicMs() {
-        return monotonicOffsetMs + scheduler.getMonotonicMs() * ratePercent / 100;
+        long baseMs = scheduler.getMonotonicMs() * ratePercent / 100;
+        lastMs = Math.max(lastMs, baseMs);
+        // Virtual time stands still during a step, but a real clock does not.
+        if (lastMs < baseMs + MAX_LEAD_MS && scheduler.drawChance(tickProbability)) {
+            lastMs++;
+        }
+        return monotonicOffsetMs + lastMs;
     }
 
     @Override

@@ -106,6 +106,16 @@ final class WorkerProcess {
         };
     }
 
+    /** Reads a task's committed state as an application would. The worker refuses unless the task is running. */
+    void readCommitted(int partition) {
+        if (worker != null) {
+            var unused = worker.readCommitted(partition, (state, commit) -> {
+                observer.record(new Event.StateRead(observer.getCopy(partition), state, commit));
+                return true;
+            });
+        }
+    }
+
     void requestStop() {
         isStopRequested = true;
         if (worker != null) {

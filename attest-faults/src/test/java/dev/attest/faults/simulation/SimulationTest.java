@@ -44,6 +44,7 @@ class SimulationTest {
                 "wipe: outdated or unused copy",
                 "IDs found by disk scans",
                 "two coordinators",
+                "reads of committed state",
                 "session ended",
                 "worker stopped"));
         TRANSITIONS.forEach(

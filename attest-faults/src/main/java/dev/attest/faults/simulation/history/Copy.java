@@ -6,6 +6,10 @@ public record Copy(String workerName, int partition, StateDisk disk) {
         return disk.damagedPartitions().contains(partition);
     }
 
+    public boolean isForeign() {
+        return disk.foreignPartitions().contains(partition);
+    }
+
     @Override
     public String toString() {
         return "task " + partition + " on " + workerName;

@@ -31,6 +31,8 @@ public final class Coverage {
             add("outputs", committed.outputs().size());
         } else if (event instanceof Event.StoreOpened opened) {
             add("evidence: " + opened.evidence().kind(), 1);
+        } else if (event instanceof Event.StateRead) {
+            add("reads of committed state", 1);
         } else if (event instanceof Event.Wiping wiping) {
             add(wiping.copy().isDamaged() ? "wipe: damaged disk" : "wipe: outdated or unused copy", 1);
         } else if (event instanceof Event.Transitioned transition) {

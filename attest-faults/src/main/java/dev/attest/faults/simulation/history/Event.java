@@ -4,6 +4,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.Evidence;
+import dev.attest.store.StateReader;
 import dev.attest.store.TaskStore;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -56,6 +57,14 @@ public sealed interface Event {
         @Override
         public String toString() {
             return "Verified[" + copy + ", claim " + claimOffset + ", " + describe(store.getLastCommit()) + "]";
+        }
+    }
+
+    /** An application has been given {@code state} as the committed state at {@code commit}. */
+    record StateRead(Copy copy, StateReader state, @Nullable CommitPoint commit) implements Event {
+        @Override
+        public String toString() {
+            return "StateRead[" + copy + ", " + describe(commit) + "]";
         }
     }
 

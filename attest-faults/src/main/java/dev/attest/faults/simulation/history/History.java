@@ -4,7 +4,7 @@ import dev.attest.faults.simulation.workload.TaskModel;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
-import dev.attest.store.TaskStore;
+import dev.attest.store.StateReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -105,9 +105,8 @@ public final class History {
         models.get(event.partition()).applyCommit(covered, event.outputs());
     }
 
-    /** Throws {@link AssertionError} unless the complete {@code store} equals the model at the commit that it names. */
-    public void checkStore(int partition, TaskStore store) {
-        CommitPoint commit = store.getLastCommit();
+    /** Throws {@link AssertionError} unless {@code state} equals the model at {@code commit}. */
+    public void checkState(int partition, StateReader state, @Nullable CommitPoint commit) {
         if (commit != null && !isCommitted(partition, commit)) {
             throw new AssertionError("the store names " + commit + ", which was not committed");
         }
@@ -120,7 +119,7 @@ public final class History {
                 model.applyCommit(step.inputs(), step.outputs());
             }
         }
-        model.checkState(workload.getProgram().openCommittedState(store.readCommitted(), commit));
+        model.checkState(workload.getProgram().openCommittedState(state, commit));
     }
 
     private NavigableMap<Long, ConsumerRecord<byte[], byte[]>> getInputs(String topic, int partition) {

@@ -12,15 +12,24 @@ import java.util.TreeSet;
  *
  * @param durableSequences for each partition, the latest commit that its store has reported as durable
  * @param damagedPartitions the partitions whose files a fault has changed since their last wipe
+ * @param foreignPartitions the partitions whose files belong to another cluster
  */
-public record StateDisk(SimulatedDisk device, Map<Integer, Long> durableSequences, Set<Integer> damagedPartitions) {
+public record StateDisk(
+        SimulatedDisk device,
+        Map<Integer, Long> durableSequences,
+        Set<Integer> damagedPartitions,
+        Set<Integer> foreignPartitions) {
     public static final Path DIRECTORY = Path.of("/state/app");
 
     public static StateDisk createEmpty(long seed) {
-        return new StateDisk(new SimulatedDisk(seed), new TreeMap<>(), new TreeSet<>());
+        return new StateDisk(new SimulatedDisk(seed), new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
     }
 
     public StateDisk copy(long seed) {
-        return new StateDisk(device.copy(seed), new TreeMap<>(durableSequences), new TreeSet<>(damagedPartitions));
+        return new StateDisk(
+                device.copy(seed),
+                new TreeMap<>(durableSequences),
+                new TreeSet<>(damagedPartitions),
+                new TreeSet<>(foreignPartitions));
     }
 }

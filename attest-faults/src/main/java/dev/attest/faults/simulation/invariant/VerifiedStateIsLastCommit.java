@@ -19,7 +19,7 @@ public record VerifiedStateIsLastCommit(History history) implements Invariant {
             Invariant.require(
                     next == null || next.header().claimOffset() > verified.claimOffset(),
                     () -> "the store lacks " + next);
-            history.checkStore(partition, verified.store());
+            history.checkState(partition, verified.store().readCommitted(), commit);
         }
     }
 }

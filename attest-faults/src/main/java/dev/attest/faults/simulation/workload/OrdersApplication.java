@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.serialization.Serdes;
 
 /**
@@ -26,7 +27,8 @@ record OrdersApplication(
         long periodMs,
         KeyValueSpec<String, Long> visits,
         WindowSpec<String, Long> spending,
-        WindowedSetSpec<String, String> seenOrders) {
+        WindowedSetSpec<String, String> seenOrders,
+        AtomicBoolean isTimerHandlerFailing) {
     /** The value of an order. A negative amount removes the item; a bad order throws after all its writes. */
     record Order(String id, String product, long amount, boolean isBad) {
         static Order parse(String text) {
@@ -57,7 +59,8 @@ record OrdersApplication(
                 KeyValueSpec.of("visits", Serdes.String(), Serdes.Long()).withTimeToLive(period),
                 WindowSpec.tumbling("spending", Serdes.String(), Serdes.Long(), period.multipliedBy(2), period)
                         .withAdvance(period),
-                WindowedSetSpec.of("seen-orders", Serdes.String(), Serdes.String(), period));
+                WindowedSetSpec.of("seen-orders", Serdes.String(), Serdes.String(), period),
+                new AtomicBoolean());
     }
 
     Application build() {
@@ -86,6 +89,9 @@ record OrdersApplication(
                             .findFirst();
                     first.ifPresent(items::delete);
                     trace(task, "timer", timeMs, List.of(customer, first));
+                    if (isTimerHandlerFailing.get()) {
+                        throw new IllegalStateException(Workload.INJECTED_FAILURE);
+                    }
                 })
                 .addWindows(
                         spending,
@@ -97,7 +103,7 @@ record OrdersApplication(
     private Object processOrder(TaskContext task, InputRecord<String, String> record) {
         String customer = record.requireKey();
         Order order = Order.parse(record.requireValue());
-        boolean isNew = task.getWindowedSet(seenOrders).add(customer, order.id());
+        boolean isNew = task.getWindowedSet(seenOrders).add(customer, order.id(), record.getTimestampMs());
         KeyValueStore<String, Long> items = task.getKeyValueStore(ITEMS);
         items.put(customer + "/" + order.product(), order.amount() < 0 ? null : order.amount());
         long reminderMs = (record.getTimestampMs() / periodMs + 1) * periodMs;

@@ -170,9 +170,9 @@ final class OrdersModel implements TaskModel {
     }
 
     private Object processOrder(String customer, Order order, long timestampMs) {
-        boolean isNew = !isSeen(List.of(customer, order.id()), streamTimeMs);
+        boolean isNew = !isSeen(List.of(customer, order.id()), streamTimeMs) && isInWindow(timestampMs, streamTimeMs);
         if (isNew) {
-            orderStampsMs.put(List.of(customer, order.id()), streamTimeMs);
+            orderStampsMs.put(List.of(customer, order.id()), timestampMs);
         }
         long periodStartMs = timestampMs - timestampMs % periodMs;
         if (order.amount() < 0) {
@@ -203,7 +203,11 @@ final class OrdersModel implements TaskModel {
 
     private boolean isSeen(List<String> pair, long timeMs) {
         Long stampMs = orderStampsMs.get(pair);
-        return stampMs != null && timeMs / 1000 - stampMs / 1000 <= periodMs / 1000;
+        return stampMs != null && isInWindow(stampMs, timeMs);
+    }
+
+    private boolean isInWindow(long stampMs, long timeMs) {
+        return timeMs / 1000 - stampMs / 1000 <= periodMs / 1000;
     }
 
     private SortedMap<String, Long> getItems(String customer) {

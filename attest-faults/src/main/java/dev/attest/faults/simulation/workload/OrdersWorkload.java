@@ -22,6 +22,11 @@ public final class OrdersWorkload implements Workload {
         keyCount = 1 + scheduler.drawLogUniform(60);
     }
 
+    /** Makes the timer handler throw after its writes, which halts its task. */
+    public void setTimerHandlerFailing(boolean isFailing) {
+        application.isTimerHandlerFailing().set(isFailing);
+    }
+
     @Override
     public ApplicationProgram getProgram() {
         return program;

@@ -10,6 +10,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 public interface Workload {
     String APPLICATION_ID = "app";
 
+    /** Part of the reason of every halt that an injected mistake of an operator causes. */
+    String INJECTED_FAILURE = "injected failure";
+
     /** The first event time. It is far enough in the past that no worker's skewed clock takes it for the future. */
     long START_TIME_MS = Scheduler.START_EPOCH_MS - Duration.ofDays(30).toMillis();
 

@@ -1,0 +1,60 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.OrdersWorkload;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
+import java.util.List;
+import java.util.UUID;
+
+/** Mistakes that halt tasks on an intact log, each followed by the repair that an operator would make. */
+record OperatorFaults(Environment environment, Fleet fleet, FaultSchedule schedule) {
+    void makeSettingUnsafe() {
+        environment.cluster().setUnsafeSettings(List.of(Workload.INJECTED_FAILURE));
+        schedule.undoLater(() -> environment.cluster().setUnsafeSettings(List.of()));
+    }
+
+    /** The repair is a rolling out of corrected code, which restarts every worker. */
+    void deployFailingProcessor() {
+        if (environment.workload() instanceof OrdersWorkload orders) {
+            orders.setTimerHandlerFailing(true);
+            schedule.undoLater(() -> {
+                orders.setTimerHandlerFailing(false);
+                fleet.listProcesses().forEach(WorkerProcess::requestStop);
+            });
+        }
+    }
+
+    /** Mounts a disk that holds one task of another cluster. The repair is to replace the disk. */
+    void mountForeignDisk(Machine machine) {
+        StateDisk disk = StateDisk.createEmpty(environment.drawSeed());
+        int partition = environment.drawPartition();
+        UUID id = new UUID(environment.drawSeed(), 0);
+        try (StateDirectory directory = StateDirectories.open(
+                        disk.device().mount(),
+                        StateDisk.DIRECTORY,
+                        StoreOptions.forTests(),
+                        Runnable::run,
+                        environment.scheduler().getRandom());
+                TaskStore store = directory.openTask(new TaskIdentity("other-cluster", id, partition))) {
+            store.apply(new CommittedRecord(
+                    new CommitChain(null, 0, id, 0).createProgressCommit(InputProgress.INITIAL), 0));
+            store.requestCheckpoint();
+            store.runMaintenance(0);
+        }
+        disk.foreignPartitions().add(partition);
+        machine.replaceDisk(disk);
+        schedule.undoLater(() -> {
+            if (!machine.getDisk().foreignPartitions().isEmpty()) {
+                machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed()));
+            }
+        });
+    }
+}
