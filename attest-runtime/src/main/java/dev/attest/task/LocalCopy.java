@@ -27,6 +27,7 @@ final class LocalCopy {
     private boolean isForeign;
     private long closedOffset;
     private long diskBytes;
+    private long checkpointProgress;
     private long nextMaintenanceMs = Long.MIN_VALUE;
 
     LocalCopy(int partition, TaskContext context) {
@@ -162,6 +163,13 @@ final class LocalCopy {
         }
         CommitPoint last = getLastCommit();
         return last == null ? -1 : last.offset();
+    }
+
+    /** Returns whether the worker's checkpoints have advanced since the last call. */
+    boolean pollDiskProgress() {
+        long previous = checkpointProgress;
+        checkpointProgress = context.directory().getCheckpointProgress();
+        return checkpointProgress != previous;
     }
 
     long getDiskBytes() {

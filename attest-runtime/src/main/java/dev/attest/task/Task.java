@@ -226,7 +226,8 @@ public final class Task {
         if (task.getLease().poll() == Lease.Status.FAILED) {
             return leave(null, host);
         }
-        if (task.processInput()) {
+        // Moving tasks off a disk that is only slow would overload the next one.
+        if (task.processInput() || copy.pollDiskProgress()) {
             reporter.markProgress();
         } else {
             reporter.markWaiting(host.getNowMs());

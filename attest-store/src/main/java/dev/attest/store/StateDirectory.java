@@ -14,6 +14,9 @@ public interface StateDirectory extends AutoCloseable {
     /** Opens one task in O(files). Deletes nothing but files that the manifest, if valid or absent, does not name. */
     TaskStore openTask(TaskIdentity identity);
 
+    /** Returns a number that grows while checkpoints complete, and stops growing if one of them hangs. */
+    long getCheckpointProgress();
+
     @Override
     void close();
 }

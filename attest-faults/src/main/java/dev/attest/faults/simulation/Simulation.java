@@ -158,13 +158,18 @@ public final class Simulation {
                 .allMatch(index -> threads.get(index).getStepCount() - stepCounts.get(index) <= MAX_IDLE_STEP_COUNT);
     }
 
+    /** The backlog must keep shrinking until it is gone. */
     private void awaitResults() {
         producer.stop();
         producer.appendToAll();
-        await(
-                "EveryInputGetsItsResult",
-                RECOVERY_TIMEOUT_MS,
-                () -> history.getUnprocessedCount() == 0 && !producer.hasOpenTransaction());
+        while (history.getUnprocessedCount() > 0 || producer.hasOpenTransaction()) {
+            long remainingCount = history.getUnprocessedCount();
+            await(
+                    "EveryInputGetsItsResult",
+                    RECOVERY_TIMEOUT_MS,
+                    () -> history.getUnprocessedCount() < Math.max(1, remainingCount)
+                            && !producer.hasOpenTransaction());
+        }
     }
 
     private boolean isFullyPlaced() {

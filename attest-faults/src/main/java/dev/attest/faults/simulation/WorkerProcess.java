@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of the production worker and store, on a simulated disk, log, clock and threads. */
 final class WorkerProcess {
+    private static final int JOB_THREAD_COUNT = 4;
+
     private final String name;
     private final StateDisk disk;
     private final Environment environment;
@@ -225,10 +227,10 @@ final class WorkerProcess {
         jobThread.wake();
     }
 
-    /** Runs the queued jobs in any order, as a pool of several threads can. */
+    /** Runs one of the oldest jobs, which a pool of several threads can finish in any order. */
     private long runJob() {
         if (!jobs.isEmpty()) {
-            jobs.remove(environment.scheduler().getRandom().nextInt(jobs.size()))
+            jobs.remove(environment.scheduler().getRandom().nextInt(Math.min(jobs.size(), JOB_THREAD_COUNT)))
                     .run();
         }
         return jobs.isEmpty() ? SimulatedThread.IDLE : 0;

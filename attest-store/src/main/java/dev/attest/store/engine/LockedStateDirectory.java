@@ -66,6 +66,11 @@ public final class LockedStateDirectory implements StateDirectory {
     }
 
     @Override
+    public long getCheckpointProgress() {
+        return shared.executor().getFinishedPrefixLength();
+    }
+
+    @Override
     public List<Integer> listPartitions() {
         return TaskDirectory.listPartitions(shared.fileSystem(), path);
     }

@@ -9,7 +9,7 @@ record SharedResources(
         FileSystem fileSystem,
         StoreOptions options,
         SharedMemory memory,
-        Executor executor,
+        TrackingExecutor executor,
         JobQueue merges,
         JobQueue scrubs) {
     static SharedResources create(FileSystem fileSystem, StoreOptions options, Executor executor) {
@@ -17,7 +17,7 @@ record SharedResources(
                 fileSystem,
                 options,
                 SharedMemory.divideBudget(options.memoryBudgetBytes()),
-                executor,
+                new TrackingExecutor(executor),
                 new JobQueue(executor, options.maxConcurrentMerges(), options.backgroundBytesPerSecond()),
                 new JobQueue(executor, 1, options.scrubBytesPerSecond()));
     }
