@@ -19,11 +19,14 @@ public final class ApplicationBuilder {
     private final List<Application.WindowBinding<?, ?>> windows = new ArrayList<>();
     private final Set<String> declarations = new HashSet<>();
     private @Nullable String deadLetterTopic;
+    private @Nullable String inputWithoutMode;
+    private boolean hasRepartition;
 
     ApplicationBuilder() {}
 
     /** Adds a {@linkplain InputMode#MERGED merged} input. A new input is read from its oldest record. */
     public <K, V> ApplicationBuilder addInput(Topic<K, V> topic, Function<TaskContext, Processor<K, V>> factory) {
+        inputWithoutMode = topic.name();
         return addInput(topic, InputMode.MERGED, factory);
     }
 
@@ -49,10 +52,12 @@ public final class ApplicationBuilder {
 
     /**
      * Adds a repartition stage: {@code topic}, normally a {@linkplain Topic#managed managed} one, is both an output and
-     * an input. A record that is emitted to it reaches, after its commit, the task that its key hashes to.
+     * an input. A record that is emitted to it reaches, after its commit, the task that its key hashes to. If the
+     * application also has windows or timers, its other inputs must state their {@link InputMode}.
      */
     public <K, V> ApplicationBuilder addRepartition(Topic<K, V> topic, Function<TaskContext, Processor<K, V>> factory) {
-        return addOutput(topic).addInput(topic, factory);
+        hasRepartition = true;
+        return addOutput(topic).addInput(topic, InputMode.MERGED, factory);
     }
 
     /** Adds a key-value store. */
@@ -112,6 +117,11 @@ public final class ApplicationBuilder {
         }
         if (declarations.contains("input " + deadLetterTopic)) {
             throw new IllegalArgumentException("dead-letter topic " + deadLetterTopic + " must not be an input");
+        }
+        if (hasRepartition && inputWithoutMode != null && !(windows.isEmpty() && timers.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "input " + inputWithoutMode + " needs an explicit InputMode: unless it is"
+                            + " UNTIMED, it can close windows and fire timers before the repartitioned records arrive");
         }
         return new Application(
                 List.copyOf(inputs),

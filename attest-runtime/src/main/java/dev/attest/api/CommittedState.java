@@ -11,8 +11,10 @@ public interface CommittedState {
     /** Returns, by topic name, the offset of the first input record that the state does not reflect. */
     SortedMap<String, Long> getInputOffsets();
 
+    /** Returns the stream time of the commit, by which entries are expired. */
     long getStreamTimeMs();
 
+    /** Returns the committed entries of a key-value store. */
     <K, V> ReadOnlyKeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec);
 
     /** Returns whether the windowed set has the pair. */

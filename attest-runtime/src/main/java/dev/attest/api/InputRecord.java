@@ -27,10 +27,12 @@ public final class InputRecord<K, V> {
                 source.value() == null ? null : values.deserialize(source.topic(), source.headers(), source.value()));
     }
 
+    /** Returns the key, or null if the record has none. */
     public @Nullable K getKey() {
         return key;
     }
 
+    /** Returns the value, or null for a tombstone. */
     public @Nullable V getValue() {
         return value;
     }
@@ -53,22 +55,27 @@ public final class InputRecord<K, V> {
         return Objects.requireNonNull(value, "the record's value is null");
     }
 
+    /** Returns the Kafka timestamp, which is the event time. */
     public long getTimestampMs() {
         return source.timestamp();
     }
 
+    /** Returns the headers. Changes to them reach the record's later outputs. */
     public Headers getHeaders() {
         return source.headers();
     }
 
+    /** Returns the topic's name in Kafka. */
     public String getTopic() {
         return source.topic();
     }
 
+    /** Returns the partition number, which is also the task's. */
     public int getPartition() {
         return source.partition();
     }
 
+    /** Returns the offset in the partition. */
     public long getOffset() {
         return source.offset();
     }

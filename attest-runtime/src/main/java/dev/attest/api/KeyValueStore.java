@@ -10,5 +10,6 @@ public interface KeyValueStore<K, V> extends ReadOnlyKeyValueStore<K, V> {
     /** Sets the value of {@code key} and restarts its time to live. A null value deletes the key. */
     void put(K key, @Nullable V value);
 
+    /** Removes {@code key}, if it is present. */
     void delete(K key);
 }

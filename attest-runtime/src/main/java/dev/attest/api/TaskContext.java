@@ -14,13 +14,18 @@ public interface TaskContext {
      */
     long getStreamTimeMs();
 
+    /** Returns the writer of an output or of a repartition stage. */
     <K, V> Output<K, V> getOutput(Topic<K, V> topic);
 
+    /** Returns this task's share of a key-value store. */
     <K, V> KeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec);
 
+    /** Returns this task's share of a windowed set. */
     <K, M> WindowedSet<K, M> getWindowedSet(WindowedSetSpec<K, M> spec);
 
+    /** Returns this task's timers. */
     <K> Timers<K> getTimers(TimerSpec<K> spec);
 
+    /** Returns this task's open windows. */
     <K, V> WindowStore<K, V> getWindowStore(WindowSpec<K, V> spec);
 }

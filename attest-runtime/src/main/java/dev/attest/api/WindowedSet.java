@@ -6,6 +6,7 @@ package dev.attest.api;
  * most 4,000 bytes. Byte arrays that are passed in must not be modified afterwards.
  */
 public interface WindowedSet<K, M> {
+    /** Returns whether the pair is present at the current stream time. */
     boolean contains(K key, M member);
 
     /** Adds an absent pair, stamped with the stream time, and returns true. A present pair keeps its stamp. */

@@ -42,6 +42,8 @@ final class TaskExecution implements Execution {
     private InputProgress drainedProgress;
     private boolean hasUndrainedWork;
     private long processedCount;
+    /** The latest plausible timestamp, as of a clock reading in the current call of {@link #processInput}. */
+    private long timestampLimitMs;
 
     TaskExecution(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
         this.application = application;
@@ -69,6 +71,7 @@ final class TaskExecution implements Execution {
             if (scheduler == null) {
                 scheduler = new Scheduler(application, scope);
             }
+            timestampLimitMs = 0;
             boolean hasWorked = false;
             for (MergeGroup group : groups) {
                 hasWorked |= processSlice(group, scheduler);
@@ -154,7 +157,7 @@ final class TaskExecution implements Execution {
         long previousTimeMs = scope.getStreamTimeMs();
         if (record.timestamp() > previousTimeMs
                 && input.getMode() != InputMode.UNTIMED
-                && record.timestamp() <= clock.getEpochMs() + MAX_CLOCK_SKEW_MS) {
+                && isPlausible(record.timestamp())) {
             scope.setStreamTimeMs(record.timestamp());
             if (dueWork.runNextDue()) {
                 return 1;
@@ -168,6 +171,13 @@ final class TaskExecution implements Execution {
         }
         processedCount++;
         return 1 + StagedOutputs.getLength(record.value()) / VALUE_BYTES_PER_UNIT;
+    }
+
+    private boolean isPlausible(long timestampMs) {
+        if (timestampMs > timestampLimitMs) {
+            timestampLimitMs = clock.getEpochMs() + MAX_CLOCK_SKEW_MS;
+        }
+        return timestampMs <= timestampLimitMs;
     }
 
     /** Positions of topics that are no longer inputs are kept, so that adding one back repeats no record. */

@@ -4,6 +4,7 @@ import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
+import dev.attest.config.ConfigurationException;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
@@ -67,20 +68,32 @@ public final class TestDriver {
         worker = startWorker();
     }
 
-    /** Appends a record to the partition of its key's hash. It is processed by the next call that says so. */
+    /** Appends a record to the partition of its key's hash, without processing it. */
     public <K, V> void send(
             Topic<K, V> topic, @Nullable K key, @Nullable V value, long timestampMs, Header... headers) {
+        sendToPartition(topic, null, key, value, timestampMs, headers);
+    }
+
+    /** Appends a record to {@code partition}, or to that of its key's hash if that is null, without processing it. */
+    public <K, V> void sendToPartition(
+            Topic<K, V> topic,
+            @Nullable Integer partition,
+            @Nullable K key,
+            @Nullable V value,
+            long timestampMs,
+            Header... headers) {
         String name = topic.resolveName(APPLICATION_ID);
         Headers allHeaders = new RecordHeaders(headers);
         byte[] keyBytes = topic.keySerde().serializer().serialize(name, allHeaders, key);
         byte[] valueBytes = topic.valueSerde().serializer().serialize(name, allHeaders, value);
-        cluster.append(new ProducerRecord<>(name, null, timestampMs, keyBytes, valueBytes, allHeaders));
+        cluster.append(new ProducerRecord<>(name, partition, timestampMs, keyBytes, valueBytes, allHeaders));
     }
 
     /**
      * Processes and commits all input.
      *
      * @throws TaskHaltedException once for each task that has halted; the other tasks carry on
+     * @throws ConfigurationException if the worker refuses an upgraded application
      */
     public void processInput() {
         long deadlineMs = scheduler.getMonotonicMs() + TIMEOUT_MS;

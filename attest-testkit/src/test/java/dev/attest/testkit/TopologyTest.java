@@ -18,6 +18,7 @@ import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
+import dev.attest.config.ConfigurationException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -97,6 +98,43 @@ class TopologyTest {
     }
 
     @Test
+    void managedTopicIsTrimmedOnceProcessed() {
+        var stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        TestDriver driver = new TestDriver(Application.builder()
+                .addOutput(OUTPUT)
+                .addInput(INPUT, Processors.forward(stage))
+                .addRepartition(stage, Processors.forward(OUTPUT))
+                .build());
+        for (int index = 0; index < 20; index++) {
+            driver.send(INPUT, "k", "v" + index, 0);
+            driver.processInput();
+        }
+        driver.crashAndRebuild();
+        assertThat(driver.readOutput(stage)).hasSizeLessThan(5);
+        assertThat(driver.readOutput(INPUT)).hasSize(20);
+        assertThat(driver.readOutput(OUTPUT)).hasSize(20);
+    }
+
+    @Test
+    void topicsCanBeAddedButNotRemoved() {
+        Supplier<ApplicationBuilder> builder = () -> Application.builder().addInput(INPUT, task -> record -> {});
+        TestDriver driver = new TestDriver(builder.get().build(), 2);
+        driver.send(INPUT, "k", "", 0);
+        driver.processInput();
+        driver.crashAndUpgrade(builder.get()
+                .addOutput(OUTPUT)
+                .addInput(CHANGES, Processors.forward(OUTPUT))
+                .build());
+        driver.sendToPartition(CHANGES, 1, "k", "v", 3);
+        assertThat(readLines(driver)).containsExactly("k=v@3");
+
+        driver.crashAndUpgrade(builder.get().addOutput(OUTPUT).build());
+        assertThatThrownBy(driver::processInput)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("changes");
+    }
+
+    @Test
     void untimedInputDoesNotAdvanceStreamTime() {
         TestDriver driver = new TestDriver(Application.builder()
                 .addInput(INPUT, InputMode.UNTIMED, task -> record -> {})
@@ -173,6 +211,11 @@ class TopologyTest {
                         .addRepartition(managed, task -> record -> {})
                         .build()))
                 .hasMessageContaining("test-control is reserved");
+        assertThatThrownBy(() -> builder.get()
+                        .addRepartition(managed, task -> record -> {})
+                        .addTimers(TimerSpec.of("timers", Serdes.String()), task -> (key, timeMs) -> {})
+                        .build())
+                .hasMessageContaining("input input needs an explicit InputMode");
         assertThatThrownBy(() -> TimerSpec.of("a#timers", Serdes.String())).hasMessageContaining("ASCII letters");
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.faults.library;
 
 import dev.attest.Attest;
 import dev.attest.api.Application;
+import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
@@ -57,8 +58,11 @@ public final class AllFeatures {
                 .addStore(RECENT)
                 .addOutput(JOINED, Partitioning.SAME_AS_INPUT)
                 .addOutput(REPORTS)
-                .addInput(REGIONS, Processors.materialize(USERS))
-                .addInput(EVENTS, Processors.deduplicate(SEEN, InputRecord::requireValue, AllFeatures::joinEvents))
+                .addInput(REGIONS, InputMode.MERGED, Processors.materialize(USERS))
+                .addInput(
+                        EVENTS,
+                        InputMode.MERGED,
+                        Processors.deduplicate(SEEN, InputRecord::requireValue, AllFeatures::joinEvents))
                 .addRepartition(BY_REGION, AllFeatures::aggregateEvents)
                 .addTimers(
                         TIMERS,

@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation.workload;
 
 import dev.attest.api.Application;
+import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
@@ -72,8 +73,8 @@ record OrdersApplication(
                 .addStore(seenOrders)
                 .addOutput(TRACE, Partitioning.SAME_AS_INPUT)
                 .setDeadLetterTopic(DEAD_LETTERS)
-                .addInput(ORDERS, task -> record -> trace(task, record, processOrder(task, record)))
-                .addInput(PROFILES, task -> record -> {
+                .addInput(ORDERS, InputMode.MERGED, task -> record -> trace(task, record, processOrder(task, record)))
+                .addInput(PROFILES, InputMode.MERGED, task -> record -> {
                     task.getKeyValueStore(PROFILE_TABLE).put(record.requireKey(), record.getValue());
                     trace(task, record, "");
                 })
