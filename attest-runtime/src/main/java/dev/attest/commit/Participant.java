@@ -2,6 +2,7 @@ package dev.attest.commit;
 
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public interface Participant {
     /** A task's share of one transaction. {@code parts} are the changelog records of {@code record}. */
     record Share(
-            List<ProducerRecord<byte[], byte[]>> outputs,
+            Collection<ProducerRecord<byte[], byte[]>> outputs,
             CommitRecord record,
             List<ProducerRecord<byte[], byte[]>> parts) {}
 

@@ -55,7 +55,7 @@ public final class Session {
 
     /** Commits one transaction on a ready session. After a failure the caller ends the session. */
     public CompletableFuture<long[]> commit(
-            List<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
         return writer.join().commit(outputs, changelogRecords);
     }
 }

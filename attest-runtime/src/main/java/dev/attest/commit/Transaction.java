@@ -5,7 +5,10 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +32,13 @@ final class Transaction {
     /** Seals {@code participants} and starts their commit. Returns null if none of them has a share. */
     static @Nullable Transaction start(Collection<Participant> participants, Session session, Scheduling scheduling) {
         List<Member> members = new ArrayList<>();
-        List<ProducerRecord<byte[], byte[]>> outputs = new ArrayList<>();
+        List<Collection<ProducerRecord<byte[], byte[]>>> outputs = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
         for (Participant participant : participants) {
             Participant.Share share = participant.seal();
             if (share != null) {
                 members.add(new Member(participant, share.record(), parts.size()));
-                outputs.addAll(share.outputs());
+                outputs.add(share.outputs());
                 parts.addAll(share.parts());
             }
         }
@@ -43,9 +46,33 @@ final class Transaction {
                 ? null
                 : new Transaction(
                         members,
-                        scheduling.watch(session.commit(outputs, parts)),
-                        outputs.size(),
+                        scheduling.watch(session.commit(concatenate(outputs), parts)),
+                        outputs.stream().mapToInt(Collection::size).sum(),
                         scheduling.getNowMs());
+    }
+
+    /** Returns a view, because the records of a share exist as objects only while they are iterated. */
+    private static <T> Iterable<T> concatenate(List<Collection<T>> collections) {
+        return () -> new Iterator<>() {
+            private final Iterator<Collection<T>> remaining = collections.iterator();
+            private Iterator<T> current = Collections.emptyIterator();
+
+            @Override
+            public boolean hasNext() {
+                while (!current.hasNext() && remaining.hasNext()) {
+                    current = remaining.next().iterator();
+                }
+                return current.hasNext();
+            }
+
+            @Override
+            public T next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                return current.next();
+            }
+        };
     }
 
     boolean isDone() {

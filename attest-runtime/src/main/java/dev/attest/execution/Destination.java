@@ -13,7 +13,7 @@ final class Destination {
     private final String topic;
     private final int partitionCount;
     private final int maxRecordBytes;
-    private final Integer taskPartition;
+    private final int taskPartition;
     private final boolean isPartitionKept;
 
     Destination(String topic, Partitioning partitioning, ExecutionContext context, int taskCount) {
@@ -34,7 +34,7 @@ final class Destination {
         return topic;
     }
 
-    Integer selectPartition(byte @Nullable [] key) {
+    int selectPartition(byte @Nullable [] key) {
         if (isPartitionKept || key == null) {
             return taskPartition;
         }

@@ -2,8 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.api.Output;
 import dev.attest.api.Topic;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -14,16 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The output records since the last drain, followed by those of the current {@link RecordTransaction}. */
 final class StagedOutputs implements RecordTransaction.Participant {
-    /** The heap cost of a staged record besides its bytes. */
-    private static final int RECORD_OVERHEAD_BYTES = 128;
     /** The two length prefixes of a header, at most. */
     private static final int HEADER_OVERHEAD_BYTES = 10;
 
     private final RecordTransaction transaction;
-    private List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
-    private long stagedBytes;
-    private int pendingCount;
-    private long pendingBytes;
+    private PackedRecords records = new PackedRecords();
     private long defaultTimestampMs;
     private @Nullable Headers defaultHeaders;
 
@@ -59,7 +53,6 @@ final class StagedOutputs implements RecordTransaction.Participant {
         };
     }
 
-    /** Adds a record. A negative timestamp, which Kafka cannot store, becomes the time of sending. */
     void addRecord(
             Destination destination,
             byte @Nullable [] key,
@@ -72,44 +65,32 @@ final class StagedOutputs implements RecordTransaction.Participant {
             recordBytes += HEADER_OVERHEAD_BYTES + Utils.utf8Length(header.key()) + getLength(header.value());
         }
         destination.checkSize(recordBytes);
-        var record = new ProducerRecord<>(
-                destination.getTopic(),
-                destination.selectPartition(key),
-                timestampMs < 0 ? null : timestampMs,
-                key,
-                value,
-                headerArray.length == 0 ? null : headers);
-        if (pendingCount == 0) {
+        if (!records.hasUnmarkedRecords()) {
             transaction.enlist(this);
         }
-        records.add(record);
-        pendingCount++;
-        pendingBytes += RECORD_OVERHEAD_BYTES + recordBytes;
+        records.addRecord(
+                destination.getTopic(), destination.selectPartition(key), timestampMs, key, value, headerArray, (int)
+                        recordBytes);
     }
 
     long getStagedBytes() {
-        return stagedBytes;
+        return records.getMarkedBytes();
     }
 
-    List<ProducerRecord<byte[], byte[]>> drainRecords() {
-        List<ProducerRecord<byte[], byte[]>> drained = records;
-        records = new ArrayList<>();
-        stagedBytes = 0;
+    Collection<ProducerRecord<byte[], byte[]>> drainRecords() {
+        PackedRecords drained = records;
+        records = new PackedRecords();
         return drained;
     }
 
     @Override
     public void applyWrites() {
-        stagedBytes += pendingBytes;
-        pendingCount = 0;
-        pendingBytes = 0;
+        records.markRecords();
     }
 
     @Override
     public void discardWrites() {
-        records.subList(records.size() - pendingCount, records.size()).clear();
-        pendingCount = 0;
-        pendingBytes = 0;
+        records.discardUnmarked();
     }
 
     static long getLength(byte @Nullable [] bytes) {

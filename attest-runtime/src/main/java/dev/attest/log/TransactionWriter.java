@@ -13,7 +13,7 @@ public interface TransactionWriter extends AutoCloseable {
      * @return the offset of each of {@code changelogRecords}
      */
     CompletableFuture<long[]> commit(
-            List<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords);
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords);
 
     /** Returns at once. A transaction in flight can still commit until the session is fenced. */
     @Override

@@ -3,7 +3,7 @@ package dev.attest.program;
 import dev.attest.log.LogException;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
-import java.util.List;
+import java.util.Collection;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
@@ -12,7 +12,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  */
 public interface Execution extends AutoCloseable {
     /** The outputs and the input progress that belong with the write buffer's open layer. */
-    record Staged(List<ProducerRecord<byte[], byte[]>> outputs, InputProgress progress) {}
+    record Staged(Collection<ProducerRecord<byte[], byte[]>> outputs, InputProgress progress) {}
 
     /**
      * Processes a slice of the available input, about a millisecond of work, and returns whether it did any.

@@ -36,7 +36,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
 
     @Override
     public CompletableFuture<long[]> commit(
-            List<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
         return Futures.translate(
                 "commit a transaction",
                 () -> submit(() -> Objects.requireNonNull(producer).commit(outputs, changelogRecords)));

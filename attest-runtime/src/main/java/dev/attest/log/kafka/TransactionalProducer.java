@@ -47,7 +47,8 @@ final class TransactionalProducer implements AutoCloseable {
 
     /** Blocks until the transaction is committed, and returns the offsets of {@code changelogRecords}. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the result.
-    long[] commit(List<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
+    long[] commit(
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
             throws ExecutionException, InterruptedException {
         MarkerGuard guard = guardSource.get();
         transactionCount++;

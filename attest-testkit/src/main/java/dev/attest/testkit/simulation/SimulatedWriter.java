@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ final class SimulatedWriter implements TransactionWriter {
 
     @Override
     public CompletableFuture<long[]> commit(
-            List<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
         if (changelogRecords.isEmpty() || (lastCommit != null && !lastCommit.result.isDone())) {
             throw new IllegalStateException("a commit needs a changelog record, and the outcome of its predecessor");
         }
@@ -74,11 +75,12 @@ final class SimulatedWriter implements TransactionWriter {
 
         Commit(
                 long number,
-                List<ProducerRecord<byte[], byte[]>> outputs,
+                Iterable<ProducerRecord<byte[], byte[]>> outputs,
                 List<ProducerRecord<byte[], byte[]>> changelog) {
             this.number = number;
-            this.records = Stream.concat(outputs.stream(), changelog.stream()).toList();
-            this.outputCount = outputs.size();
+            this.records = Stream.concat(StreamSupport.stream(outputs.spliterator(), false), changelog.stream())
+                    .toList();
+            this.outputCount = records.size() - changelog.size();
             this.offsets = new long[records.size()];
             this.unacknowledgedCount = records.size();
             Arrays.fill(offsets, -1);

@@ -1,0 +1,74 @@
+package dev.attest.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.junit.jupiter.api.Test;
+
+class PackedRecordsTest {
+    @Test
+    void returnsExactlyTheMarkedRecordsInOrder() {
+        for (int seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            PackedRecords packed = new PackedRecords();
+            List<String> expected = new ArrayList<>();
+            for (int call = 0; call < 100; call++) {
+                List<String> added = IntStream.range(0, random.nextInt(4))
+                        .mapToObj(index -> addRandomRecord(packed, random))
+                        .toList();
+                assertThat(packed.hasUnmarkedRecords()).isEqualTo(!added.isEmpty());
+                if (random.nextInt(3) == 0) {
+                    packed.discardUnmarked();
+                } else {
+                    packed.markRecords();
+                    expected.addAll(added);
+                }
+            }
+            assertThat(packed.size()).isEqualTo(expected.size());
+            assertThat(packed.stream().map(PackedRecordsTest::describeRecord)).containsExactlyElementsOf(expected);
+        }
+    }
+
+    private static String addRandomRecord(PackedRecords packed, SplittableRandom random) {
+        String topic = "topic-" + random.nextInt(3);
+        int partition = random.nextInt(2048);
+        long timestampMs = random.nextInt(-1, 3);
+        byte[] key = createBytes(random);
+        byte[] value = createBytes(random);
+        Header[] headers =
+                random.nextBoolean() ? new Header[0] : new Header[] {new RecordHeader("é", createBytes(random))};
+        long contentBytes = StagedOutputs.getLength(key)
+                + StagedOutputs.getLength(value)
+                + (headers.length == 0 ? 0 : 10 + StagedOutputs.getLength(headers[0].value()));
+        packed.addRecord(topic, partition, timestampMs, key, value, headers, (int) contentBytes);
+        return describeRecord(new ProducerRecord<>(
+                topic, partition, timestampMs < 0 ? null : timestampMs, key, value, List.of(headers)));
+    }
+
+    private static byte[] createBytes(SplittableRandom random) {
+        if (random.nextInt(5) == 0) {
+            return null;
+        }
+        byte[] bytes = new byte[random.nextInt(100) == 0 ? 70_000 : random.nextInt(200)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private static String describeRecord(ProducerRecord<byte[], byte[]> record) {
+        return String.join(
+                " ",
+                record.topic(),
+                String.valueOf(record.partition()),
+                String.valueOf(record.timestamp()),
+                Arrays.toString(record.key()),
+                Arrays.toString(record.value()),
+                Arrays.toString(record.headers().toArray()));
+    }
+}
