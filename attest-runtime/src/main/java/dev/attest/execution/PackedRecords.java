@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -141,9 +140,9 @@ final class PackedRecords extends AbstractCollection<ProducerRecord<byte[], byte
         if (length == NULL_LENGTH) {
             return null;
         }
-        int start = source.position();
-        source.position(start + length);
-        return Arrays.copyOfRange(source.array(), start, start + length);
+        byte[] bytes = new byte[length];
+        source.get(bytes);
+        return bytes;
     }
 
     private static @Nullable List<Header> readHeaders(ByteBuffer source) {

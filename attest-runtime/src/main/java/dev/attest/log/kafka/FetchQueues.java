@@ -4,6 +4,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.store.InputPosition;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -30,12 +30,14 @@ final class FetchQueues {
     /** The heap size of a decoded record without its key, value and headers. */
     private static final int RECORD_OVERHEAD_BYTES = 160;
 
-    private static final long EVICTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** The memory limits, and the time without a poll after which a cursor can be evicted. */
+    record Limits(long cursorBytes, long totalBytes, Duration evictionTimeout) {}
 
     private record QueuedBatch(Cursor.Batch batch, long sizeBytes) {}
 
     private final long cursorLimitBytes;
     private final long totalLimitBytes;
+    private final long minEvictionTimeoutNanos;
     private final LongSupplier nanoClock;
     private final Runnable wakeFetcher;
     private final Map<TopicPartition, QueueCursor> cursors = new HashMap<>();
@@ -45,9 +47,10 @@ final class FetchQueues {
     private @Nullable LogException readerError;
 
     /** {@code wakeFetcher} is called when {@link #takeChanges} has a change or {@link #hasCapacity} becomes true. */
-    FetchQueues(long cursorLimitBytes, long totalLimitBytes, LongSupplier nanoClock, Runnable wakeFetcher) {
-        this.cursorLimitBytes = cursorLimitBytes;
-        this.totalLimitBytes = totalLimitBytes;
+    FetchQueues(Limits limits, LongSupplier nanoClock, Runnable wakeFetcher) {
+        cursorLimitBytes = limits.cursorBytes();
+        totalLimitBytes = limits.totalBytes();
+        minEvictionTimeoutNanos = limits.evictionTimeout().toNanos();
         this.nanoClock = nanoClock;
         this.wakeFetcher = wakeFetcher;
     }
@@ -144,7 +147,7 @@ final class FetchQueues {
         private boolean needsSeek = true;
         private long queuedBytes;
         private long lastUseNanos;
-        private long evictionTimeoutNanos = EVICTION_TIMEOUT_NANOS;
+        private long evictionTimeoutNanos = minEvictionTimeoutNanos;
         private @Nullable LogException error;
         private volatile long endOffset = -1;
 
@@ -163,7 +166,7 @@ final class FetchQueues {
                     queuedBytes -= head.sizeBytes();
                     addBytes(-head.sizeBytes());
                     lastUseNanos = nanoClock.getAsLong();
-                    evictionTimeoutNanos = EVICTION_TIMEOUT_NANOS;
+                    evictionTimeoutNanos = minEvictionTimeoutNanos;
                 } else if (error != null) {
                     throw error;
                 }

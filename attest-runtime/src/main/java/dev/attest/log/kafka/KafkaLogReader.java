@@ -35,13 +35,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread that moves batches from a consumer without a group into {@link FetchQueues}. */
 final class KafkaLogReader implements LogReader, Client {
-    private static final long CURSOR_LIMIT_BYTES = 3 << 20;
-    private static final long TOTAL_LIMIT_BYTES = 24 << 20;
+    /**
+     * Queued input records are many small objects that each young collection copies, and a busy thread can leave a
+     * cursor unpolled for some hundred milliseconds (journal/throughput.md).
+     */
+    private static final FetchQueues.Limits INPUT_LIMITS =
+            new FetchQueues.Limits(1 << 20, 8 << 20, Duration.ofSeconds(1));
+
+    private static final FetchQueues.Limits OTHER_LIMITS =
+            new FetchQueues.Limits(3 << 20, 24 << 20, Duration.ofMillis(200));
     private static final Duration LONG_POLL = Duration.ofSeconds(10);
     private static final Duration SHORT_POLL = Duration.ofMillis(50);
 
-    private final FetchQueues queues =
-            new FetchQueues(CURSOR_LIMIT_BYTES, TOTAL_LIMIT_BYTES, System::nanoTime, this::wakeFetcher);
+    private final FetchQueues queues;
     private final Consumer<Client> onClose;
     private final Thread thread;
     private volatile @Nullable KafkaConsumer<byte[], byte[]> activeConsumer;
@@ -55,6 +61,8 @@ final class KafkaLogReader implements LogReader, Client {
 
     KafkaLogReader(Purpose purpose, ClientSettings settings, Consumer<Client> onClose) {
         this.onClose = onClose;
+        queues = new FetchQueues(
+                purpose == Purpose.INPUT ? INPUT_LIMITS : OTHER_LIMITS, System::nanoTime, this::wakeFetcher);
         thread = Futures.createThread(
                 "fetch-" + purpose.name().toLowerCase(Locale.ROOT),
                 () -> runFetchLoop(settings.createConsumerSettings(purpose)));

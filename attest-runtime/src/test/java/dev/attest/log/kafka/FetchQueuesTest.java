@@ -9,6 +9,7 @@ import dev.attest.log.kafka.FetchQueues.Change;
 import dev.attest.log.kafka.FetchQueues.Demand;
 import dev.attest.log.kafka.FetchQueues.QueueCursor;
 import dev.attest.store.InputPosition;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,8 +30,10 @@ class FetchQueuesTest {
     private static final int TOTAL_RECORD_LIMIT = 32;
 
     private long nowNanos;
-    private final FetchQueues queues =
-            new FetchQueues(4 * VALUE_BYTES, TOTAL_RECORD_LIMIT * VALUE_BYTES, () -> nowNanos, () -> {});
+    private final FetchQueues queues = new FetchQueues(
+            new FetchQueues.Limits(4 * VALUE_BYTES, TOTAL_RECORD_LIMIT * VALUE_BYTES, Duration.ofMillis(200)),
+            () -> nowNanos,
+            () -> {});
 
     /** The position of each assigned cursor, as a consumer would keep it. */
     private final Map<QueueCursor, Long> positions = new LinkedHashMap<>();
