@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.io.Bytes;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
@@ -21,7 +22,10 @@ record PairHasher(long mask) {
     }
 
     long hashPair(long keyHash, int shape, byte[] array, int offset) {
-        long memberHash = MEMBER_HASHER.hashBytesToLong(array, offset, Members.getLength(shape));
+        // Both calls give the same result for 16 bytes; the first is small enough to be inlined.
+        long memberHash = Members.getLength(shape) == Members.UUID_BYTES
+                ? MEMBER_HASHER.hashLongLongToLong(Bytes.getLong(array, offset), Bytes.getLong(array, offset + 8))
+                : MEMBER_HASHER.hashBytesToLong(array, offset, Members.getLength(shape));
         return (keyHash + memberHash + Members.getKind(shape) * GOLDEN_RATIO) & mask;
     }
 

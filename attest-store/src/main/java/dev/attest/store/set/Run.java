@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable file of entries, with the parts of it that are in memory. Creating it reads nothing. Thread-safe. */
 final class Run {
+    private static final ThreadLocal<byte[]> BLOCK = ThreadLocal.withInitial(() -> new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES]);
+
     private final BlockFile file;
     private final RunLayout layout;
     private final EntryFormat format;
-    private volatile int @Nullable [] index;
+    private volatile @Nullable RunIndex index;
     private volatile @Nullable BloomFilter filter;
 
     Run(BlockFile file, RunLayout layout, @Nullable BloomFilter filter) {
@@ -57,56 +59,38 @@ final class Run {
 
     /** Returns the newest stamp of a pair, or {@link SetState#NO_STAMP}, by reading the file. */
     long findStamp(PairBatch pairs, int pairIndex) {
-        byte[] block = new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES];
+        byte[] block = BLOCK.get();
         long hash = pairs.getHashes()[pairIndex];
         if (getFilterWordCount() < BloomFilter.WORDS_PER_LINE && !BloomFilter.mayContain(file, layout, hash, block)) {
             return SetState.NO_STAMP;
         }
-        int[] prefixes = loadIndex();
+        RunIndex blocks = loadIndex();
         int prefix = PairHasher.getPrefix(hash);
         long stamp = SetState.NO_STAMP;
-        for (int blockIndex = findLastBlock(prefixes, prefix); blockIndex >= 0; blockIndex--) {
+        for (int blockIndex = blocks.findLastBlock(prefix); blockIndex >= 0; blockIndex--) {
             file.readBlock(blockIndex, block);
             stamp = Math.max(stamp, searchBlock(block, pairs, pairIndex));
             // Entries with one prefix can span several blocks.
-            if (prefixes[blockIndex] != prefix) {
+            if (blocks.getFirstPrefix(blockIndex) != prefix) {
                 break;
             }
         }
         return stamp;
     }
 
-    /** Returns the index part of the file, which is read at the first call. */
-    int[] loadIndex() {
-        int[] values = index;
-        return values != null ? values : readIndex();
+    /** Reads the index at the first call. */
+    RunIndex loadIndex() {
+        RunIndex current = index;
+        return current != null ? current : readIndex();
     }
 
-    private synchronized int[] readIndex() {
-        int[] values = index;
-        if (values == null) {
-            ByteReader input = file.read(layout.getIndexStart(), Math.toIntExact(layout.getIndexBytes()));
-            values = new int[input.getRemaining() / 4];
-            for (int position = 0; position < values.length; position++) {
-                values[position] = input.readInt();
-            }
-            index = values;
+    private synchronized RunIndex readIndex() {
+        RunIndex current = index;
+        if (current == null) {
+            current = new RunIndex(file, layout);
+            index = current;
         }
-        return values;
-    }
-
-    /** Returns the last data block that starts at or below {@code prefix}, or -1. */
-    private int findLastBlock(int[] prefixes, int prefix) {
-        int low = 0;
-        for (int high = layout.dataBlockCount(); low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (prefixes[middle] <= prefix) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low - 1;
+        return current;
     }
 
     private long searchBlock(byte[] block, PairBatch pairs, int pairIndex) {
@@ -136,7 +120,7 @@ final class Run {
                 }
                 isMatch = isMatch && Arrays.equals(key, 0, key.length, block, offset - keyLength, offset);
             } else {
-                isMatch = isMatch && isDictionaryKey(keyCode, key);
+                isMatch = isMatch && loadIndex().isDictionaryKey(keyCode, key);
             }
             if (isMatch) {
                 stamp = Math.max(stamp, format.getStamp(header));
@@ -148,17 +132,5 @@ final class Run {
     CorruptionException describeMalformedEntry() {
         return new CorruptionException(
                 file.getReference().getFileName() + " has an entry that exceeds its block or its dictionary");
-    }
-
-    /** Reads the file: only an entry with an equal member gets here, so the dictionary needs no memory. */
-    boolean isDictionaryKey(int keyCode, byte[] key) {
-        int[] offsets = loadIndex();
-        int group = layout.dataBlockCount() + keyCode / RunLayout.KEYS_PER_GROUP;
-        int end = group + 1 < offsets.length ? offsets[group + 1] : layout.dictionaryBytes();
-        ByteReader input = file.read(layout.getDictionaryStart() + offsets[group], end - offsets[group]);
-        for (int skipCount = keyCode % RunLayout.KEYS_PER_GROUP; skipCount > 0; skipCount--) {
-            input.skip(input.readVarInt());
-        }
-        return Arrays.equals(input.readSizedBytes(), key);
     }
 }

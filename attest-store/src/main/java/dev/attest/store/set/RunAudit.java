@@ -11,21 +11,21 @@ final class RunAudit {
         RunLayout layout = run.getLayout();
         String name = run.getFile().getReference().getFileName();
         BloomFilter filter = BloomFilter.readFrom(run.getFile(), layout, BloomFilter.WORDS_PER_LINE);
-        int[] prefixes = run.loadIndex();
+        RunIndex index = run.loadIndex();
         RunCursor entry = new RunCursor(run, hasher);
         KeyDictionary keys = entry.keys;
         for (int code = 0; code < keys.getKeyCount(); code += RunLayout.KEYS_PER_GROUP) {
             int offset = keys.getOffset(code);
-            if (!run.isDictionaryKey(
+            if (!index.isDictionaryKey(
                     code, Arrays.copyOfRange(keys.getArray(), offset, offset + keys.getLength(code)))) {
                 throw new CorruptionException("key " + code + " of " + name + " contradicts the index");
             }
         }
         for (int previousBlock = -1; entry.advance(); previousBlock = entry.getBlockIndex()) {
             int block = entry.getBlockIndex();
-            if ((block != previousBlock && prefixes[block] != PairHasher.getPrefix(entry.hash))
-                    || !filter.mayContain(entry.hash)
-                    || entry.stamp > layout.maxStamp()) {
+            if ((block != previousBlock && index.getFirstPrefix(block) != PairHasher.getPrefix(entry.getHash()))
+                    || !filter.mayContain(entry.getHash())
+                    || entry.getStamp() > layout.maxStamp()) {
                 throw new CorruptionException(
                         "an entry in block %d of %s contradicts the index, filter or maxStamp".formatted(block, name));
             }

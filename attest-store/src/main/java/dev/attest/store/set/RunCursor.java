@@ -9,7 +9,6 @@ final class RunCursor extends EntryCursor {
 
     private final Run run;
     private final EntryFormat format;
-    private final PairHasher hasher;
     private final int blockCount;
     private int nextBlock;
     private int offset;
@@ -21,9 +20,8 @@ final class RunCursor extends EntryCursor {
                 new byte
                         [Math.min(BLOCKS_PER_READ, run.getLayout().dataBlockCount()) * BlockFile.BLOCK_BYTES
                                 + EntryFormat.PADDING_BYTES],
-                run.getLayout().tally(),
+                hasher, run.getLayout().tally(),
                 run.getFile().getReference().getFileName());
-        this.hasher = hasher;
         this.run = run;
         format = run.getLayout().getEntryFormat();
         blockCount = run.getLayout().dataBlockCount();
@@ -35,30 +33,29 @@ final class RunCursor extends EntryCursor {
     }
 
     @Override
-    boolean readEntry() {
+    int readChunk() {
         if (offset >= blockEnd && !startBlock()) {
-            return false;
+            return 0;
         }
-        long header = format.readHeader(array, offset);
-        stamp = format.getStamp(header);
-        keyCode = format.getKeyCode(header);
-        shape = EntryFormat.readShape(header, array, offset + format.headerBytes());
-        memberOffset = offset + format.headerBytes() + EntryFormat.getShapeBytes(shape);
-        offset = memberOffset + Members.getLength(shape);
-        if (offset > blockEnd || keyCode >= keys.getKeyCount()) {
-            throw run.describeMalformedEntry();
-        }
-        if (keyCode == INLINE_KEY) {
-            inlineKeyLength = EntryFormat.readLength(array, offset);
-            inlineKeyOffset = offset + EntryFormat.getLengthBytes(inlineKeyLength);
-            offset = inlineKeyOffset + inlineKeyLength;
-            if (offset > blockEnd) {
+        int size = 0;
+        int position = offset;
+        for (; size < CHUNK_SIZE && position < blockEnd; size++) {
+            long header = format.readHeader(array, position);
+            int keyCode = format.getKeyCode(header);
+            int shape = EntryFormat.readShape(header, array, position + format.headerBytes());
+            position += format.headerBytes() + EntryFormat.getShapeBytes(shape);
+            setEntry(size, format.getStamp(header), shape, position, keyCode);
+            position += Members.getLength(shape);
+            if (keyCode == INLINE_KEY && position <= blockEnd) {
+                int keyLength = EntryFormat.readLength(array, position);
+                position += EntryFormat.getLengthBytes(keyLength) + keyLength;
+            }
+            if (position > blockEnd || keyCode >= keys.getKeyCount()) {
                 throw run.describeMalformedEntry();
             }
-            inlineKeyHash = hasher.hashKey(array, inlineKeyOffset, inlineKeyLength);
         }
-        hash = hasher.hashPair(getKeyHash(), shape, array, memberOffset);
-        return true;
+        offset = position;
+        return size;
     }
 
     private boolean startBlock() {

@@ -28,6 +28,8 @@ final class RunSet {
     private long lastFlushedStamp = SetState.NO_STAMP;
     private long filterBytes;
     private int filterWordCount;
+    /** Whether no maintenance was due, and neither the runs, the flushed commit nor the filter size has changed since. */
+    private boolean isIdle;
 
     RunSet(MemoryAccount memory) {
         this.memory = memory;
@@ -88,6 +90,9 @@ final class RunSet {
     @Nullable
     TableJob prepareMaintenance(SetState flushed, MergePolicy policy, PairHasher hasher, boolean isComplete) {
         int wordCount = updateFilterWordCount();
+        if (isIdle) {
+            return null;
+        }
         List<Run> unloaded = runs.stream()
                 .filter(run -> run.getFilterWordCount() < wordCount)
                 .sorted(Comparator.comparingLong(Run::getEntryCount))
@@ -104,7 +109,7 @@ final class RunSet {
             return new RunJob(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
         }
         List<Run> inputs = policy.selectRuns(runs, flushed.windowSeconds(), lastFlushedStamp, isComplete);
-        if (inputs.isEmpty()) {
+        if (inputs.isEmpty()) { isIdle = true;
             return null;
         }
         return new RunJob(
@@ -124,8 +129,10 @@ final class RunSet {
     /** Shrinks the filters to this set's share of the memory. Returns the number of words per line that they may have. */
     private int updateFilterWordCount() {
         double affordable = BloomFilter.WORDS_PER_LINE * memory.getElasticShare();
-        if (affordable < filterWordCount || affordable >= (filterWordCount + 1) * GROWTH_MARGIN) {
+        boolean canGrow = filterWordCount < BloomFilter.WORDS_PER_LINE && affordable >= (filterWordCount + 1) * GROWTH_MARGIN;
+        if (affordable < filterWordCount || canGrow) {
             filterWordCount = (int) Math.min(BloomFilter.WORDS_PER_LINE, affordable);
+            isIdle = false;
         }
         for (Run run : runs) {
             if (run.getFilterWordCount() > filterWordCount) {
@@ -148,7 +155,7 @@ final class RunSet {
 
     private void setRuns(List<Run> next) {
         memory.reserve(sumIndexBytes(next) - sumIndexBytes(runs));
-        runs = List.copyOf(next);
+        runs = List.copyOf(next); isIdle = false;
         long nextFilterBytes = BloomFilter.LINE_BYTES
                 * runs.stream()
                         .mapToLong(run -> run.getLayout().filterLineCount())
@@ -159,6 +166,6 @@ final class RunSet {
     }
 
     private static long sumIndexBytes(List<Run> runs) {
-        return runs.stream().mapToLong(run -> run.getLayout().getIndexBytes()).sum();
+        return runs.stream().mapToLong(run -> RunIndex.getHeapBytes(run.getLayout())).sum();
     }
 }
