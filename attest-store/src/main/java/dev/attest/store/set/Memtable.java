@@ -25,7 +25,7 @@ final class Memtable {
     private int[] offsets = new int[0];
     private int indexedLength;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of loadGroups.
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
     private long loadedSum;
 
     Memtable(PairHasher hasher) {
@@ -126,7 +126,12 @@ final class Memtable {
                 offset = log.getNextOffset(offset)) {
             hashes[count++] = log.computeHash(offset);
         }
-        loadGroups(hashes, 0, count);
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            int group = getHomeGroup(hashes[index]);
+            sum += tags[group] + offsets[group * GROUP_SIZE];
+        }
+        loadedSum = sum;
         for (int index = 0; index < count; index++) {
             insertEntry(hashes[index], indexedLength);
             indexedLength = log.getNextOffset(indexedLength);

@@ -23,9 +23,9 @@ final class RunAudit {
         }
         for (int previousBlock = -1; entry.advance(); previousBlock = entry.getBlockIndex()) {
             int block = entry.getBlockIndex();
-            if ((block != previousBlock && index.getFirstPrefix(block) != PairHasher.getPrefix(entry.getHash()))
-                    || !filter.mayContain(entry.getHash())
-                    || entry.getStamp() > layout.maxStamp()) {
+            if ((block != previousBlock && index.getFirstPrefix(block) != PairHasher.getPrefix(entry.hash))
+                    || !filter.mayContain(entry.hash)
+                    || entry.stamp > layout.maxStamp()) {
                 throw new CorruptionException(
                         "an entry in block %d of %s contradicts the index, filter or maxStamp".formatted(block, name));
             }

@@ -9,6 +9,7 @@ final class RunCursor extends EntryCursor {
 
     private final Run run;
     private final EntryFormat format;
+    private final PairHasher hasher;
     private final int blockCount;
     private int nextBlock;
     private int offset;
@@ -20,8 +21,9 @@ final class RunCursor extends EntryCursor {
                 new byte
                         [Math.min(BLOCKS_PER_READ, run.getLayout().dataBlockCount()) * BlockFile.BLOCK_BYTES
                                 + EntryFormat.PADDING_BYTES],
-                hasher, run.getLayout().tally(),
+                run.getLayout().tally(),
                 run.getFile().getReference().getFileName());
+        this.hasher = hasher;
         this.run = run;
         format = run.getLayout().getEntryFormat();
         blockCount = run.getLayout().dataBlockCount();
@@ -33,29 +35,30 @@ final class RunCursor extends EntryCursor {
     }
 
     @Override
-    int readChunk() {
+    boolean readEntry() {
         if (offset >= blockEnd && !startBlock()) {
-            return 0;
+            return false;
         }
-        int size = 0;
-        int position = offset;
-        for (; size < CHUNK_SIZE && position < blockEnd; size++) {
-            long header = format.readHeader(array, position);
-            int keyCode = format.getKeyCode(header);
-            int shape = EntryFormat.readShape(header, array, position + format.headerBytes());
-            position += format.headerBytes() + EntryFormat.getShapeBytes(shape);
-            setEntry(size, format.getStamp(header), shape, position, keyCode);
-            position += Members.getLength(shape);
-            if (keyCode == INLINE_KEY && position <= blockEnd) {
-                int keyLength = EntryFormat.readLength(array, position);
-                position += EntryFormat.getLengthBytes(keyLength) + keyLength;
-            }
-            if (position > blockEnd || keyCode >= keys.getKeyCount()) {
+        long header = format.readHeader(array, offset);
+        stamp = format.getStamp(header);
+        keyCode = format.getKeyCode(header);
+        shape = EntryFormat.readShape(header, array, offset + format.headerBytes());
+        memberOffset = offset + format.headerBytes() + EntryFormat.getShapeBytes(shape);
+        offset = memberOffset + Members.getLength(shape);
+        if (offset > blockEnd || keyCode >= keys.getKeyCount()) {
+            throw run.describeMalformedEntry();
+        }
+        if (keyCode == INLINE_KEY) {
+            inlineKeyLength = EntryFormat.readLength(array, offset);
+            inlineKeyOffset = offset + EntryFormat.getLengthBytes(inlineKeyLength);
+            offset = inlineKeyOffset + inlineKeyLength;
+            if (offset > blockEnd) {
                 throw run.describeMalformedEntry();
             }
+            inlineKeyHash = hasher.hashKey(array, inlineKeyOffset, inlineKeyLength);
         }
-        offset = position;
-        return size;
+        hash = hasher.hashPair(getKeyHash(), shape, array, memberOffset);
+        return true;
     }
 
     private boolean startBlock() {

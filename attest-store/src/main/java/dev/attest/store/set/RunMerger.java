@@ -89,7 +89,7 @@ final class RunMerger {
         for (int count = 0; count < ENTRIES_PER_CALL && tree[1] != EXHAUSTED; count++) {
             int input = (int) tree[1];
             EntryCursor entry = inputs[input];
-            if (entry.getStamp() >= expiryFloor) {
+            if (entry.stamp >= expiryFloor) {
                 writer.writeEntry(entry, mapKeyCode(entry, keyCodes[input]));
             }
             long value = advanceInput(input);
@@ -104,17 +104,17 @@ final class RunMerger {
     }
 
     private int mapKeyCode(EntryCursor entry, int[] outputCodes) {
-        if (entry.getKeyCode() == EntryCursor.INLINE_KEY) {
+        if (entry.keyCode == EntryCursor.INLINE_KEY) {
             return writer.assignKeyCode(entry);
         }
-        if (outputCodes[entry.getKeyCode()] == UNASSIGNED) {
-            outputCodes[entry.getKeyCode()] = writer.assignKeyCode(entry);
+        if (outputCodes[entry.keyCode] == UNASSIGNED) {
+            outputCodes[entry.keyCode] = writer.assignKeyCode(entry);
         }
-        return outputCodes[entry.getKeyCode()];
+        return outputCodes[entry.keyCode];
     }
 
     private long advanceInput(int input) {
         EntryCursor cursor = inputs[input];
-        return cursor.advance() ? (long) PairHasher.getPrefix(cursor.getHash()) << 32 | input : EXHAUSTED;
+        return cursor.advance() ? (long) PairHasher.getPrefix(cursor.hash) << 32 | input : EXHAUSTED;
     }
 }

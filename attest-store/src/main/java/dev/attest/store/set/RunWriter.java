@@ -54,37 +54,37 @@ final class RunWriter {
 
     /** @param keyCode the result of {@link #assignKeyCode} */
     void writeEntry(EntryCursor entry, int keyCode) {
-        int shape = entry.getShape();
+        int shape = entry.shape;
         int entryBytes = format.headerBytes() + EntryFormat.getShapeBytes(shape) + Members.getLength(shape);
         if (keyCode == EntryCursor.INLINE_KEY) {
             entryBytes += EntryFormat.getLengthBytes(entry.getKeyLength()) + entry.getKeyLength();
         }
         if (blockLength == 0 || blockLength + entryBytes > BlockFile.PAYLOAD_BYTES) {
             endBlock();
-            index.writeInt(PairHasher.getPrefix(entry.getHash()));
+            index.writeInt(PairHasher.getPrefix(entry.hash));
             blockLength = EntryFormat.BLOCK_HEADER_BYTES;
             lastOffset = 0;
         }
-        Bytes.putLong(block, blockLength, format.encodeHeader(shape, keyCode, entry.getStamp()));
+        Bytes.putLong(block, blockLength, format.encodeHeader(shape, keyCode, entry.stamp));
         int offset = blockLength + format.headerBytes();
         if (Members.getKind(shape) == Members.RAW) {
             offset = EntryFormat.writeLength(Members.getLength(shape), block, offset);
         }
-        Members.copy(shape, entry.array, entry.getMemberOffset(), block, offset);
+        Members.copy(shape, entry.array, entry.memberOffset, block, offset);
         if (keyCode == EntryCursor.INLINE_KEY) {
             offset = EntryFormat.writeLength(entry.getKeyLength(), block, offset + Members.getLength(shape));
             System.arraycopy(entry.getKeyArray(), entry.getKeyOffset(), block, offset, entry.getKeyLength());
         }
-        if (entry.getHash() == lastHash && isLastPair(entryBytes)) {
+        if (entry.hash == lastHash && isLastPair(entryBytes)) {
             keepNewerEntry(entry, entryBytes);
             return;
         }
-        lastHash = entry.getHash();
+        lastHash = entry.hash;
         lastOffset = blockLength;
         blockLength += entryBytes;
-        filter.addHash(entry.getHash());
+        filter.addHash(entry.hash);
         entryCount++;
-        digest += PairHasher.getDigestTerm(entry.getHash(), entry.getStamp());
+        digest += PairHasher.getDigestTerm(entry.hash, entry.stamp);
     }
 
     /** Completes and syncs the file, which must have an entry. The result has its whole filter in memory. */
@@ -128,9 +128,9 @@ final class RunWriter {
     /** Keeps a pair that is added again and again from filling blocks, all of which its lookups would read. */
     private void keepNewerEntry(EntryCursor entry, int entryBytes) {
         long lastStamp = format.getStamp(format.readHeader(block, lastOffset));
-        if (entry.getStamp() > lastStamp) {
+        if (entry.stamp > lastStamp) {
             System.arraycopy(block, blockLength, block, lastOffset, entryBytes);
-            digest += PairHasher.getDigestTerm(lastHash, entry.getStamp()) - PairHasher.getDigestTerm(lastHash, lastStamp);
+            digest += PairHasher.getDigestTerm(lastHash, entry.stamp) - PairHasher.getDigestTerm(lastHash, lastStamp);
         }
     }
 

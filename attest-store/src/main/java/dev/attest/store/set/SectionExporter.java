@@ -25,7 +25,7 @@ final class SectionExporter {
         while (entry.advance()) {
             int keyCode = pending.getKeys()
                     .findOrAddKey(entry.getKeyHash(), entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
-            pending.appendEntry(entry.getHash(), entry.getStamp(), keyCode, entry.getShape(), entry.array, entry.getMemberOffset());
+            pending.appendEntry(entry.hash, entry.stamp, keyCode, entry.shape, entry.array, entry.memberOffset);
             if (pending.getLength() + pending.getKeys().getKeyBytes() >= targetBytes) {
                 emitSection();
             }

@@ -6,18 +6,19 @@ import java.util.Arrays;
 final class SortedLogCursor extends EntryCursor {
     private static final int MIN_RADIX_SORT_SIZE = 1024;
     private static final int DIGIT_BITS = 11;
+    private static final int CHUNK_SIZE = 64;
 
     private final EntryLog log;
     /** Each value is a hash prefix and then an entry offset. */
     private final long[] order;
 
-    private int nextIndex;
+    private int index;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of loadEntries.
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of loadChunk.
     private long loadedSum;
 
     SortedLogCursor(EntryLog log) {
-        super(log.getKeys(), log.getArray(), log.getHasher(), log.getTally(), "the memtable");
+        super(log.getKeys(), log.getArray(), log.getTally(), "the memtable");
         this.log = log;
         long[] values = new long[log.getEntryCount()];
         for (int entry = 0, offset = 0; entry < values.length; entry++, offset = log.getNextOffset(offset)) {
@@ -27,24 +28,28 @@ final class SortedLogCursor extends EntryCursor {
     }
 
     @Override
-    int readChunk() {
-        int size = Math.min(CHUNK_SIZE, order.length - nextIndex);
-        loadEntries(size);
-        for (int position = 0; position < size; position++) {
-            int offset = (int) order[nextIndex + position];
-            setEntry(position, log.getStamp(offset), log.getShape(offset), EntryLog.getMemberOffset(offset), log.getKeyCode(offset));
+    boolean readEntry() {
+        if (index == order.length) {
+            return false;
         }
-        nextIndex += size;
-        return size;
+        if (index % CHUNK_SIZE == 0) {
+            loadChunk();
+        }
+        int offset = (int) order[index++];
+        hash = log.computeHash(offset);
+        stamp = log.getStamp(offset);
+        shape = log.getShape(offset);
+        memberOffset = EntryLog.getMemberOffset(offset);
+        keyCode = log.getKeyCode(offset);
+        return true;
     }
 
-    /** Loads both ends of the next entries in a loop of their own, so that the cache misses overlap. */
-    private void loadEntries(int size) {
-        int lastByte = EntryLog.getMemberOffset(0) + Members.UUID_BYTES - 1;
+    /** Loads the next entries independently of each other, so that their cache misses overlap. */
+    private void loadChunk() {
         long sum = 0;
-        for (int position = nextIndex; position < nextIndex + size; position++) {
-            int offset = (int) order[position];
-            sum += array[offset] + array[Math.min(array.length - 1, offset + lastByte)];
+        for (int next = index, end = Math.min(order.length, index + CHUNK_SIZE); next < end; next++) {
+            int offset = (int) order[next];
+            sum += array[offset] + array[Math.min(array.length - 1, offset + 27)];
         }
         loadedSum = sum;
     }
