@@ -1,6 +1,7 @@
 package dev.attest.bench;
 
 import dev.attest.bench.recovery.RecoveryCommand;
+import dev.attest.bench.store.StoreBenchmark;
 import dev.attest.bench.throughput.ThroughputCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "attest bench",
         mixinStandardHelpOptions = true,
-        subcommands = {ThroughputCommand.class, RecoveryCommand.class},
+        subcommands = {ThroughputCommand.class, RecoveryCommand.class, StoreBenchmark.class},
         description = "Compares the payments job with its peers on this machine, and checks every result. Needs Linux.")
 public final class BenchCommand {
     private BenchCommand() {}

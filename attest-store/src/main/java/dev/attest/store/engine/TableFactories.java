@@ -46,6 +46,10 @@ final class TableFactories implements AutoCloseable {
                 .openTable(createContext(entry.definition()), new ByteReader(entry.section()), files);
     }
 
+    void setMemoryPriority(MemoryAccount.Priority priority) {
+        indexMemory.setPriority(priority);
+    }
+
     @Override
     public void close() {
         indexMemory.close();

@@ -12,6 +12,7 @@ import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.WindowedSetTable;
@@ -45,6 +46,10 @@ final class TaskState implements StateReader, AutoCloseable {
 
     TaskState(TableFactories factories) {
         this.factories = factories;
+    }
+
+    void setMemoryPriority(MemoryAccount.Priority priority) {
+        factories.setMemoryPriority(priority);
     }
 
     /** Opens the tables of {@code manifest}. The caller closes what {@code fileOpener} returned. */

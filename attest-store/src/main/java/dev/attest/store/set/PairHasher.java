@@ -1,8 +1,8 @@
 package dev.attest.store.set;
 
-import dev.attest.store.io.Bytes;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.store.io.Bytes;
 
 /**
  * The hash of a pair, which orders runs and addresses filters, and the digest term of an entry. Both are part of the

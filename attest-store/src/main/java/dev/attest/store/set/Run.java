@@ -2,13 +2,13 @@ package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
-import dev.attest.store.io.ByteReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable file of entries, with the parts of it that are in memory. Creating it reads nothing. Thread-safe. */
 final class Run {
-    private static final ThreadLocal<byte[]> BLOCK = ThreadLocal.withInitial(() -> new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES]);
+    private static final ThreadLocal<byte[]> BLOCK =
+            ThreadLocal.withInitial(() -> new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES]);
 
     private final BlockFile file;
     private final RunLayout layout;

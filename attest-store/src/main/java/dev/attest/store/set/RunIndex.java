@@ -22,7 +22,8 @@ final class RunIndex {
     RunIndex(BlockFile file, RunLayout layout) {
         this.file = file;
         this.layout = layout;
-        ByteReader input = file.read(layout.getIndexStart() - getResidentDictionaryBytes(layout), Math.toIntExact(getHeapBytes(layout)));
+        ByteReader input = file.read(
+                layout.getIndexStart() - getResidentDictionaryBytes(layout), Math.toIntExact(getHeapBytes(layout)));
         dictionary = getResidentDictionaryBytes(layout) > 0 ? input.readBytes(layout.dictionaryBytes()) : null;
         firstPrefixes = new int[layout.dataBlockCount()];
         Arrays.setAll(firstPrefixes, block -> input.readInt());
@@ -43,7 +44,9 @@ final class RunIndex {
         // Prefixes are uniform, so a narrow range around the interpolated block nearly always holds the result.
         int estimate = (int) (((long) prefix * firstPrefixes.length) >>> 31);
         int low = estimate >= 32 && firstPrefixes[estimate - 32] <= prefix ? estimate - 32 : 0;
-        int high = estimate + 32 < firstPrefixes.length && firstPrefixes[estimate + 32] > prefix ? estimate + 32 : firstPrefixes.length;
+        int high = estimate + 32 < firstPrefixes.length && firstPrefixes[estimate + 32] > prefix
+                ? estimate + 32
+                : firstPrefixes.length;
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (firstPrefixes[middle] <= prefix) {
@@ -73,6 +76,8 @@ final class RunIndex {
     }
 
     private static int getResidentDictionaryBytes(RunLayout layout) {
-        return layout.dictionaryBytes() <= layout.tally().count() / MIN_ENTRIES_PER_DICTIONARY_BYTE ? layout.dictionaryBytes() : 0;
+        return layout.dictionaryBytes() <= layout.tally().count() / MIN_ENTRIES_PER_DICTIONARY_BYTE
+                ? layout.dictionaryBytes()
+                : 0;
     }
 }

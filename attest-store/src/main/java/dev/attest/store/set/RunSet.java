@@ -20,6 +20,8 @@ final class RunSet {
     /** Filters grow only with this much to spare, so that a small change of demand does not reload them. */
     private static final double GROWTH_MARGIN = 1.03;
 
+    private static final int SEQUENTIAL_BLOCKS_PER_RANDOM_READ = 4;
+
     private final MemoryAccount memory;
     private List<Run> runs = List.of();
     /** The entries that no run holds: expired, replaced by a newer stamp, or inserted before a rebuild began. */
@@ -109,7 +111,8 @@ final class RunSet {
             return new RunJob(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
         }
         List<Run> inputs = policy.selectRuns(runs, flushed.windowSeconds(), lastFlushedStamp, isComplete);
-        if (inputs.isEmpty()) { isIdle = true;
+        if (inputs.isEmpty()) {
+            isIdle = true;
             return null;
         }
         return new RunJob(
@@ -129,7 +132,8 @@ final class RunSet {
     /** Shrinks the filters to this set's share of the memory. Returns the number of words per line that they may have. */
     private int updateFilterWordCount() {
         double affordable = BloomFilter.WORDS_PER_LINE * memory.getElasticShare();
-        boolean canGrow = filterWordCount < BloomFilter.WORDS_PER_LINE && affordable >= (filterWordCount + 1) * GROWTH_MARGIN;
+        boolean canGrow =
+                filterWordCount < BloomFilter.WORDS_PER_LINE && affordable >= (filterWordCount + 1) * GROWTH_MARGIN;
         if (affordable < filterWordCount || canGrow) {
             filterWordCount = (int) Math.min(BloomFilter.WORDS_PER_LINE, affordable);
             isIdle = false;
@@ -145,8 +149,9 @@ final class RunSet {
     /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
     void findStamps(PairBatch pairs, int from, int to, FileSystem fileSystem) {
         for (Run run : runs) {
-            // Reading a small filter whole takes fewer reads than one block for each pair.
-            if (run.getFilter() == null && run.getLayout().getFilterBlockCount() <= to - from) {
+            // Reading a small filter whole costs less than reading one block of it for each pair.
+            if (run.getFilter() == null
+                    && run.getLayout().getFilterBlockCount() <= SEQUENTIAL_BLOCKS_PER_RANDOM_READ * (to - from)) {
                 run.resizeFilter(updateFilterWordCount());
             }
         }
@@ -155,7 +160,8 @@ final class RunSet {
 
     private void setRuns(List<Run> next) {
         memory.reserve(sumIndexBytes(next) - sumIndexBytes(runs));
-        runs = List.copyOf(next); isIdle = false;
+        runs = List.copyOf(next);
+        isIdle = false;
         long nextFilterBytes = BloomFilter.LINE_BYTES
                 * runs.stream()
                         .mapToLong(run -> run.getLayout().filterLineCount())
@@ -166,6 +172,8 @@ final class RunSet {
     }
 
     private static long sumIndexBytes(List<Run> runs) {
-        return runs.stream().mapToLong(run -> RunIndex.getHeapBytes(run.getLayout())).sum();
+        return runs.stream()
+                .mapToLong(run -> RunIndex.getHeapBytes(run.getLayout()))
+                .sum();
     }
 }

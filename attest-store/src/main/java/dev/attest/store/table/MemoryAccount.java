@@ -2,7 +2,14 @@ package dev.attest.store.table;
 
 /** One task's use of a {@link MemoryPool}. Closing or wiping the task releases all of it. Thread-safe. */
 public final class MemoryAccount implements AutoCloseable {
+    /** Standby accounts, which serve no lookups, share only the elastic memory that the active ones leave. */
+    public enum Priority {
+        ACTIVE,
+        STANDBY
+    }
+
     private final MemoryPool pool;
+    private Priority priority = Priority.STANDBY;
     private long usedBytes;
     private long elasticDemandBytes;
     private boolean isClosed;
@@ -36,13 +43,20 @@ public final class MemoryAccount implements AutoCloseable {
     public synchronized void addElasticDemand(long byteCount) {
         if (!isClosed) {
             elasticDemandBytes += byteCount;
-            pool.addElasticDemand(byteCount);
+            pool.addElasticDemand(priority, byteCount);
         }
     }
 
-    /** Returns the pool's unreserved memory divided by the elastic demand of all accounts. It can exceed 1. */
-    public double getElasticShare() {
-        return pool.getElasticShare();
+    public synchronized void setPriority(Priority newPriority) {
+        long demandBytes = elasticDemandBytes;
+        addElasticDemand(-demandBytes);
+        priority = newPriority;
+        addElasticDemand(demandBytes);
+    }
+
+    /** Returns the unreserved memory for this priority divided by its accounts' elastic demand. It can exceed 1. */
+    public synchronized double getElasticShare() {
+        return pool.getElasticShare(priority);
     }
 
     /** Returns whether the pool is above its limit and this account above its fair share. */
@@ -54,7 +68,7 @@ public final class MemoryAccount implements AutoCloseable {
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
-            pool.addElasticDemand(-elasticDemandBytes);
+            pool.addElasticDemand(priority, -elasticDemandBytes);
             pool.closeAccount(usedBytes);
         }
     }

@@ -7,7 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryPool {
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
-    private final AtomicLong elasticDemandBytes = new AtomicLong();
+    private final AtomicLong activeDemandBytes = new AtomicLong();
+    private final AtomicLong standbyDemandBytes = new AtomicLong();
     private final AtomicInteger accountCount = new AtomicInteger();
 
     public MemoryPool(long limitBytes) {
@@ -40,12 +41,18 @@ public final class MemoryPool {
         return usedBytes.addAndGet(byteCount);
     }
 
-    void addElasticDemand(long byteCount) {
-        elasticDemandBytes.addAndGet(byteCount);
+    void addElasticDemand(MemoryAccount.Priority priority, long byteCount) {
+        (priority == MemoryAccount.Priority.ACTIVE ? activeDemandBytes : standbyDemandBytes).addAndGet(byteCount);
     }
 
-    double getElasticShare() {
-        return (double) Math.max(0, limitBytes - usedBytes.get()) / Math.max(1, elasticDemandBytes.get());
+    double getElasticShare(MemoryAccount.Priority priority) {
+        double freeBytes = (double) (limitBytes - usedBytes.get());
+        long activeBytes = activeDemandBytes.get();
+        return Math.max(
+                0,
+                priority == MemoryAccount.Priority.ACTIVE
+                        ? freeBytes / Math.max(1, activeBytes)
+                        : (freeBytes - activeBytes) / Math.max(1, standbyDemandBytes.get()));
     }
 
     void closeAccount(long byteCount) {
