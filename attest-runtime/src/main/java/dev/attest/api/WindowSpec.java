@@ -7,18 +7,22 @@ import org.apache.kafka.common.serialization.Serde;
  * Defines a {@link WindowStore}. Windows start at non-negative multiples of {@code advance} since the epoch. Changing a
  * duration on existing state is refused.
  *
+ * @param advance at least 1/1,000 of {@code size}, because a record updates each of its windows
  * @param grace the stream time after a window's end for which it still accepts records
  */
 public record WindowSpec<K, V>(
         String name, Serde<K> keySerde, Serde<V> valueSerde, Duration size, Duration advance, Duration grace)
         implements StoreSpec {
+    private static final int MAX_OVERLAP = 1_000;
+
     public WindowSpec {
         Arguments.checkName("store", name);
         Arguments.checkDuration("size", size, 1);
         Arguments.checkDuration("advance", advance, 1);
         Arguments.checkDuration("grace", grace, 0);
-        if (advance.compareTo(size) > 0) {
-            throw new IllegalArgumentException("advance is " + advance + "; expected at most the size, " + size);
+        if (advance.compareTo(size) > 0 || advance.multipliedBy(MAX_OVERLAP).compareTo(size) < 0) {
+            throw new IllegalArgumentException(
+                    "advance is " + advance + "; expected 1/" + MAX_OVERLAP + " of the size to the size, " + size);
         }
     }
 

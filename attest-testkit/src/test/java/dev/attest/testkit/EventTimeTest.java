@@ -95,6 +95,13 @@ class EventTimeTest {
     }
 
     @Test
+    void advanceThatLeavesGapsOrTooManyOverlapsIsRefused() {
+        var days = WindowSpec.tumbling("days", Serdes.String(), Serdes.String(), Duration.ofDays(1), Duration.ZERO);
+        assertThatThrownBy(() -> days.withAdvance(Duration.ofDays(2))).hasMessageContaining("advance is PT48H");
+        assertThatThrownBy(() -> days.withAdvance(Duration.ofSeconds(1))).hasMessageContaining("1/1000 of the size");
+    }
+
+    @Test
     void changedWindowSizeIsRefused() {
         TestDriver driver = new TestDriver(createWindowApplication(WINDOWS));
         driver.send(INPUT, "k", "a", 0);

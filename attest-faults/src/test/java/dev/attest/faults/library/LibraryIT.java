@@ -4,11 +4,13 @@ import static dev.attest.faults.library.AllFeatures.WINDOW_ADVANCE_MS;
 import static dev.attest.faults.library.AllFeatures.WINDOW_SIZE_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.Attest;
 import dev.attest.RunningWorker;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.config.ConfigurationException;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
@@ -138,6 +140,13 @@ class LibraryIT {
                 workers.get(round).start();
             }
         }
+        assertThatThrownBy(() -> Attest.start(
+                        AllFeatures.createApplication(),
+                        AllFeatures.createConfig(
+                                cluster.getBootstrapServers(),
+                                directory.resolve("b").toString())))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("state.dir");
         workers.get(1).kill();
     }
 
