@@ -36,7 +36,7 @@ public record StoreOptions(
 
     /** Returns the production settings for a memory budget. */
     public static StoreOptions forMemoryBudget(long memoryBudgetBytes) {
-        return new StoreOptions(memoryBudgetBytes, 16 << 20, 30_000, 200 << 20, 1, 2 << 20, 4, 1 << 20);
+        return new StoreOptions(memoryBudgetBytes, 16 << 20, 30_000, 200 << 20, 1, 2 << 20, 4, 8 << 20);
     }
 
     /** Returns settings under which tens of records cause flushes, merges, sweeps, evictions and scrubbing. */

@@ -80,7 +80,7 @@ final class RandomWorkload {
         int choice = random.nextInt(100);
         if (choice < 25) {
             String value = Long.toString(random.nextLong(1000))
-                    .repeat(random.nextInt(60) == 0 ? random.nextInt(3000) : random.nextInt(4));
+                    .repeat(random.nextInt(60) == 0 ? random.nextInt(7000) : random.nextInt(4));
             store.put(ModelState.encode(key), ModelState.encode(value));
             entries.put(key, value);
         } else if (choice < 37) {

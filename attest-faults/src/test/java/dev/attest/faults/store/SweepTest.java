@@ -11,6 +11,7 @@ import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.TableSection;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -113,9 +114,25 @@ class SweepTest {
     @Test
     void sweepThatDisagreesWithTheDigestNeverAdvancesTheRebuildStart() {
         try (StoreProcess process = new StoreProcess(disk, 1)) {
-            WriteBuffer buffer = loadKeys(process, List.of(TOTALS));
-            // Breaks the rule that returned arrays stay unmodified, which changes an entry outside any commit.
-            buffer.getKeyValueStore(TOTALS.name()).get(encodeKey(7))[0]++;
+            loadKeys(process, List.of(TOTALS));
+            WriteBuffer lostBuffer = process.store.openWriteBuffer(List.of(TOTALS));
+            putKey(lostBuffer, 7);
+            TableSection section = ((EncodedCommitRecord) lostBuffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL))
+                    .getSections()
+                    .get(0);
+            // Changes the last byte of the value, but not the digest.
+            section.array()[section.end() - 1]++;
+            process.store.apply(log.append(
+                    EncodedCommitRecord.encode(
+                            log.getLastHeader(),
+                            new UUID(0, 0),
+                            0,
+                            InputProgress.INITIAL,
+                            log.getLastHeader().rebuildStart(),
+                            0,
+                            List.of(section)),
+                    null));
+            WriteBuffer buffer = process.store.openWriteBuffer(List.of(TOTALS));
             RebuildStart start = log.getLastHeader().rebuildStart();
             assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(unused -> commit(process, buffer)))
                     .isInstanceOf(CorruptionException.class)

@@ -58,7 +58,7 @@ final class CheckpointPolicy implements AutoCloseable {
 
     /** True only while a checkpoint is due or running, so that it always ends. */
     boolean isBackpressured() {
-        return activeBytes >= 2 * options.memtableBytes() || account.shouldShrink();
+        return activeBytes >= 2 * options.memtableBytes() || account.getExcessBytes() > 0;
     }
 
     void recordFreeze() {

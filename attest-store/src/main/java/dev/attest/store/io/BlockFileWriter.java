@@ -14,6 +14,9 @@ public final class BlockFileWriter {
     private static final Logger LOG = LoggerFactory.getLogger(BlockFileWriter.class);
     private static final int BUFFER_BYTES = 16 * BlockFile.BLOCK_BYTES;
 
+    /** Limits dirty pages, behind which the syncs of checkpoints would wait. */
+    private static final int BLOCKS_PER_SYNC = 4096;
+
     private final FileSystem fileSystem;
     private final Path directory;
     private final long id;
@@ -125,6 +128,9 @@ public final class BlockFileWriter {
         cancellationCheck.run();
         try {
             file.append(ByteBuffer.wrap(buffer.getArray(), 0, buffer.getLength()));
+            if (blockIndex % BLOCKS_PER_SYNC == 0 && blockIndex > 0) {
+                file.sync();
+            }
         } catch (IOException e) {
             throw describeFailure(e);
         }

@@ -3,93 +3,64 @@ package dev.attest.store.kv;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.table.JobContext;
+import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The committed entries of one store: the memtable, the frozen memtable and the runs. */
+/**
+ * The committed entries of one store. Addresses divide its {@link VersionLog} into layers:
+ *
+ * <pre>
+ * head | cache | flushedEnd | frozen memtable | frozenEnd | memtable | committedEnd | uncommitted layers | tail
+ * </pre>
+ *
+ * A flush reads only below {@code committedEnd}, which only the application of a commit advances.
+ */
 final class CommittedEntries implements KeyValueReader {
-    final CellTable cells;
+    /** Keeps all addresses in memory within the 32 bits of the index. */
+    private static final long MAX_CACHE_BYTES = 1 << 30;
+
+    /** Limits the cache of a small store, which would otherwise fill with replaced versions. */
+    private static final int MAX_CACHE_BYTES_PER_LIVE_BYTE = 16;
+
+    final VersionLog log = new VersionLog();
+    final VersionIndex index;
     final RunList runs;
-    private List<Cell> memtable = new ArrayList<>();
-    private long memtableBytes;
+    private final MemoryAccount memory;
+    private long flushedEnd = log.getTail();
+    private long frozenEnd = flushedEnd;
+    private long committedEnd = flushedEnd;
+    private KeyOrder order = new KeyOrder(log, flushedEnd);
+    private long accountedBytes;
 
     CommittedEntries(TableContext context, long seed) {
-        cells = new CellTable(context.cacheMemory(), seed);
+        index = new VersionIndex(log, seed);
         runs = new RunList(context);
+        memory = context.cacheMemory();
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        long keyHash = Entries.hashKey(key);
-        Cell cell = cells.findCell(key, 0, key.length, keyHash);
-        return cell != null ? cell.committed : runs.findValue(key, keyHash);
+        long address = findCommittedVersion(key);
+        return address >= log.getHead() ? log.copyValue(address) : runs.findValue(key, Entries.hashKey(key));
     }
 
     @Override
     public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
-        return collectEntries(openCursor(from, cell -> cell.committed), to, limit);
+        return openCursor(from).collectEntries(to, limit);
     }
 
-    static List<Map.Entry<byte[], byte[]>> collectEntries(EntryCursor cursor, byte @Nullable [] to, int limit) {
-        List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
-        while (entries.size() < limit
-                && cursor.advance()
-                && (to == null || Arrays.compareUnsigned(cursor.getKey(), to) < 0)) {
-            byte[] value = cursor.getValue();
-            if (value != null) {
-                entries.add(Map.entry(cursor.getKey(), value));
-            }
-        }
-        return entries;
+    /** Returns the committed entries from {@code from} on. */
+    EntryCursor openCursor(byte[] from) {
+        return runs.openCursor(order.openCursors(from, this::findCommittedVersion), from);
     }
 
-    /** Selects one version of a cell. */
-    interface Version {
-        byte @Nullable [] getValue(Cell cell);
-    }
-
-    EntryCursor openCursor(byte[] from, Version version) {
-        Iterator<Cell> iterator = cells.iterateLayers(from);
-        return runs.openCursor(
-                new EntryCursor() {
-                    @Override
-                    boolean advance() {
-                        if (!iterator.hasNext()) {
-                            return false;
-                        }
-                        Cell cell = iterator.next();
-                        return setEntry(cell.key, version.getValue(cell));
-                    }
-                },
-                from);
-    }
-
-    /** Returns the cell of {@code key}, and reads it from the runs if it is not in memory. Can evict other cells. */
-    Cell loadCell(byte[] key) {
-        long keyHash = Entries.hashKey(key);
-        Cell cell = cells.findCell(key, 0, key.length, keyHash);
-        if (cell != null) {
-            cell.isReferenced = true;
-            return cell;
-        }
-        if (cells.isAccountingDue()) {
-            cells.trimCache();
-        }
-        cell = new Cell(key.clone(), keyHash, runs.findValue(key, keyHash));
-        cell.mayBeInRuns = cell.committed != null;
-        cells.addCell(cell);
-        return cell;
-    }
-
-    void trimCache() {
-        cells.trimCache();
-        runs.trimPages();
+    /** Returns the entries from {@code from} on, seen through the uncommitted layers. */
+    EntryCursor openLatestCursor(byte[] from) {
+        return runs.openCursor(order.openCursors(from, this::findLatestVersion), from);
     }
 
     /** Applies encoded entries. No uncommitted layer is open. */
@@ -97,104 +68,117 @@ final class CommittedEntries implements KeyValueReader {
         byte[] array = input.getArray();
         while (input.getRemaining() > 0) {
             int keyLength = input.readVarInt();
-            int valueTag = input.readVarInt();
+            int valueLength = input.readVarInt() - 1;
             int keyStart = input.skip(keyLength);
+            int valueStart = input.skip(Math.max(0, valueLength));
             long keyHash = Entries.hashKey(array, keyStart, keyLength);
-            Cell cell = cells.findCell(array, keyStart, keyLength, keyHash);
-            if (cell == null) {
-                cell = new Cell(Arrays.copyOfRange(array, keyStart, keyStart + keyLength), keyHash, null);
-                cells.addCell(cell);
+            long address = index.findVersion(array, keyStart, keyLength, keyHash);
+            if (address < frozenEnd
+                    || log.getValueLength(address) != valueLength
+                    || log.hasFlag(address, VersionLog.CLEAN)) {
+                long previous = address;
+                address = log.appendVersion(array, keyStart, keyLength, valueLength, 0, previous);
+                index.replaceVersion(keyHash, previous, address);
             }
-            commitValue(cell, Entries.readValue(input, valueTag));
-            cell.current = cell.committed;
+            log.setValue(address, array, valueStart);
         }
+        committedEnd = log.getTail();
     }
 
-    /** The only writer of {@link Cell#committed}. */
-    void commitValue(Cell cell, byte @Nullable [] value) {
-        if (cell.isIn(Cell.MEMTABLE)) {
-            memtableBytes -= cell.estimateBytes(cell.committed);
-        } else {
-            cells.enterLayer(cell, Cell.MEMTABLE);
-            memtable.add(cell);
+    /** Applies the sealed layer, which ends at {@code sealedEnd}. */
+    void commitVersions(long sealedEnd) {
+        committedEnd = sealedEnd;
+    }
+
+    long getCommittedEnd() {
+        return committedEnd;
+    }
+
+    /** Removes the uncommitted versions from {@code start} on. */
+    void discardVersions(long start) {
+        long end = log.getTail();
+        if (start == end) {
+            return;
         }
-        cell.committed = value;
-        memtableBytes += cell.estimateBytes(value);
+        for (long address = log.findVersion(start, end); address < end; address = log.findNextVersion(address, end)) {
+            // The first version of a key undoes the later ones too.
+            if (log.getPrevious(address) < start && !log.hasFlag(address, VersionLog.DEAD)) {
+                index.replaceVersion(
+                        log.hashKey(address), findLatestVersion(log.copyKey(address)), log.getPrevious(address));
+            }
+        }
+        log.truncate(start);
+        order = new KeyOrder(log, flushedEnd);
     }
 
     long getMemtableBytes() {
-        return memtableBytes;
+        return committedEnd - frozenEnd;
     }
 
-    /** Copies the committed values of the memtable into a job, which calls {@code onInstall} last. */
+    /** Freezes the memtable. The job calls {@code onInstall} last. */
     TableJob prepareFlush(Runnable onInstall) {
-        FlushJob job = new FlushJob(memtable, memtableBytes, onInstall);
-        memtable = new ArrayList<>();
-        memtableBytes = 0;
-        return job;
+        FrozenMemtable frozen = new FrozenMemtable(log.createSnapshot(), frozenEnd, committedEnd);
+        boolean hasOlderRuns = !runs.copyRuns().isEmpty();
+        frozenEnd = committedEnd;
+        return new TableJob() {
+            private @Nullable Run output;
+
+            @Override
+            public long getCostBytes() {
+                return frozen.end() - frozen.start();
+            }
+
+            @Override
+            public void run(JobContext context) {
+                output = RunWriter.writeRun(context, frozen.openCursor(), hasOlderRuns);
+            }
+
+            @Override
+            public void install() {
+                if (output != null) {
+                    runs.insertRun(0, output);
+                }
+                flushedEnd = frozenEnd;
+                order = new KeyOrder(log, flushedEnd);
+                onInstall.run();
+            }
+        };
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record FrozenEntry(byte[] key, byte @Nullable [] value) {}
-
-    private final class FlushJob implements TableJob {
-        private final List<Cell> frozenCells;
-        private final List<FrozenEntry> entries;
-        private final long byteCount;
-        private final Runnable onInstall;
-        private final boolean hasOlderRuns = !runs.copyRuns().isEmpty();
-        private @Nullable Run output;
-
-        FlushJob(List<Cell> frozenCells, long byteCount, Runnable onInstall) {
-            this.frozenCells = frozenCells;
-            this.byteCount = byteCount;
-            this.onInstall = onInstall;
-            entries = new ArrayList<>(frozenCells.size());
-            for (Cell cell : frozenCells) {
-                if (cell.committed != null || cell.mayBeInRuns) {
-                    entries.add(new FrozenEntry(cell.key, cell.committed));
-                }
-                cell.mayBeInRuns = cell.committed != null;
-                cells.enterLayer(cell, Cell.FROZEN);
-                cells.leaveLayer(cell, Cell.MEMTABLE);
+    /** Evicts the oldest flushed versions while this task is above its share. */
+    void trimCache(long liveBytes) {
+        updateAccount();
+        long cacheBytes = flushedEnd - log.getHead();
+        long maxCacheBytes = Math.min(MAX_CACHE_BYTES, MAX_CACHE_BYTES_PER_LIVE_BYTE * Math.max(0, liveBytes));
+        long evictedBytes = Math.min(cacheBytes, Math.max(memory.getExcessBytes(), cacheBytes - maxCacheBytes));
+        if (evictedBytes > 0) {
+            log.dropBelow(log.getHead() + evictedBytes);
+            if (index.getMemoryBytes() > 4 * (log.getTail() - log.getHead())) {
+                index.rebuildSlots();
             }
+            updateAccount();
         }
+        runs.trimPages();
+    }
 
-        @Override
-        public long getCostBytes() {
-            return byteCount;
+    private long findLatestVersion(byte[] key) {
+        return index.findVersion(key, 0, key.length, Entries.hashKey(key));
+    }
+
+    /** Returns an address below the head if only the runs have the committed version. */
+    private long findCommittedVersion(byte[] key) {
+        long address = findLatestVersion(key);
+        while (address >= committedEnd && !log.hasFlag(address, VersionLog.CLEAN)) {
+            address = log.getPrevious(address);
         }
+        return address;
+    }
 
-        @Override
-        public void run(JobContext context) {
-            entries.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
-            Iterator<FrozenEntry> iterator = entries.iterator();
-            output = RunWriter.writeRun(
-                    context,
-                    new EntryCursor() {
-                        @Override
-                        boolean advance() {
-                            if (!iterator.hasNext()) {
-                                return false;
-                            }
-                            FrozenEntry entry = iterator.next();
-                            return setEntry(entry.key(), entry.value());
-                        }
-                    },
-                    hasOlderRuns);
-        }
-
-        @Override
-        public void install() {
-            if (output != null) {
-                runs.insertRun(0, output);
-            }
-            cells.dropUnusedOrder();
-            for (Cell cell : frozenCells) {
-                cells.leaveLayer(cell, Cell.FROZEN);
-            }
-            trimCache();
-            onInstall.run();
+    private void updateAccount() {
+        long byteCount = flushedEnd - log.getHead() + index.getMemoryBytes();
+        if (byteCount != accountedBytes) {
+            memory.reserve(byteCount - accountedBytes);
+            accountedBytes = byteCount;
         }
     }
 }

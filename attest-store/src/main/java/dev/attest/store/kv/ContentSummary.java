@@ -3,7 +3,6 @@ package dev.attest.store.kv;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Additive totals over a set of live entries. */
 final class ContentSummary {
@@ -14,7 +13,7 @@ final class ContentSummary {
     static ContentSummary summarize(EntryCursor cursor) {
         ContentSummary summary = new ContentSummary();
         while (cursor.advance()) {
-            summary.add(cursor.getKey(), Entries.hashKey(cursor.getKey()), cursor.getValue(), 1);
+            summary.addEntry(cursor);
         }
         return summary;
     }
@@ -33,13 +32,20 @@ final class ContentSummary {
         output.writeLong(digest);
     }
 
-    /** Adds an entry if {@code sign} is 1, and removes it if -1. A null {@code value} is no entry. */
-    void add(byte[] key, long keyHash, byte @Nullable [] value, int sign) {
+    /** Adds the current entry of {@code cursor}, unless it is a tombstone. */
+    void addEntry(EntryCursor cursor) {
+        byte[] key = cursor.getKey();
+        byte[] value = cursor.getValue();
         if (value != null) {
-            entryCount += sign;
-            byteCount += sign * (2L + key.length + value.length);
-            digest += sign * Entries.computeDigest(keyHash, value);
+            addEntry(key.length + value.length, Entries.computeDigest(Entries.hashKey(key), value, 0, value.length), 1);
         }
+    }
+
+    /** Adds an entry if {@code sign} is 1, and removes it if -1. */
+    void addEntry(int keyAndValueBytes, long entryDigest, int sign) {
+        entryCount += sign;
+        byteCount += sign * (2L + keyAndValueBytes);
+        digest += sign * entryDigest;
     }
 
     ContentSummary copy() {

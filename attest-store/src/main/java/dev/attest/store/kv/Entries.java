@@ -13,12 +13,16 @@ final class Entries {
     private Entries() {}
 
     static void writeEntry(ByteWriter output, byte[] key, byte @Nullable [] value) {
-        output.writeVarLong(key.length);
-        output.writeVarLong(value == null ? 0 : value.length + 1L);
+        writeLengths(output, key.length, value == null ? -1 : value.length);
         output.writeBytes(key, 0, key.length);
         if (value != null) {
             output.writeBytes(value, 0, value.length);
         }
+    }
+
+    static void writeLengths(ByteWriter output, int keyLength, int valueLength) {
+        output.writeVarLong(keyLength);
+        output.writeVarLong(valueLength + 1L);
     }
 
     /** Reads the value that follows a key. {@code valueTag} is the second length of the entry. */
@@ -34,7 +38,7 @@ final class Entries {
         return HASHER.hashBytesToLong(array, start, length);
     }
 
-    static long computeDigest(long keyHash, byte[] value) {
-        return HASHER.hashLongLongToLong(keyHash, HASHER.hashBytesToLong(value));
+    static long computeDigest(long keyHash, byte[] array, int valueStart, int valueLength) {
+        return HASHER.hashLongLongToLong(keyHash, HASHER.hashBytesToLong(array, valueStart, valueLength));
     }
 }

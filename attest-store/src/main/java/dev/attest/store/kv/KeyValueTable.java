@@ -70,7 +70,7 @@ public final class KeyValueTable implements Table {
     /** Compares replayed entries with the committed digest, once. */
     public void verifyRebuild() {
         if (!isVerified) {
-            verifyEntries(committed.openCursor(Bytes.EMPTY, cell -> cell.committed), state);
+            verifyEntries(committed.openCursor(Bytes.EMPTY), state);
             isVerified = true;
         }
     }
@@ -85,7 +85,7 @@ public final class KeyValueTable implements Table {
 
     /** Evicts cached entries if other tasks need the memory. */
     public void trimCache() {
-        committed.trimCache();
+        committed.trimCache(state.content.byteCount);
     }
 
     /**
@@ -112,10 +112,10 @@ public final class KeyValueTable implements Table {
             baseSequence = commit.sequence();
             isVerified = isSealedLayer;
         }
-        state = SweepState.readFrom(section, commit.sequence());
         if (isSealedLayer) {
-            getLayers().commitSealedLayer();
+            state = getLayers().commitSealedLayer();
         } else {
+            state = SweepState.readFrom(section, commit.sequence());
             committed.applyEntries(section.readSizedSlice());
             if (!wasComplete) {
                 committed.applyEntries(section);
@@ -131,7 +131,7 @@ public final class KeyValueTable implements Table {
     @Override
     public void openBuffer(StoreDefinition definition) {
         verifyRebuild();
-        layers = new UncommittedLayers(committed);
+        layers = new UncommittedLayers(committed, state);
     }
 
     @Override
@@ -154,15 +154,14 @@ public final class KeyValueTable implements Table {
 
     @Override
     public RebuildStart seal(TableCommit commit, ByteWriter section) {
-        SweepState next =
-                baseSequence == 0 ? new SweepState(new ContentSummary(), commit.asRebuildStart()) : state.copy();
-        ByteWriter entries = new ByteWriter((int) Math.min(1 << 20, getOpenBytes() / 3));
-        getLayers().seal(entries, next);
-        int deltaBytes = entries.getLength();
-        next.advanceSweep(context, commit, getLayers(), otherBytes + deltaBytes, windowStartSequence, entries);
-        sweptBytes = entries.getLength() - deltaBytes;
+        ByteWriter entries = new ByteWriter((int) getOpenBytes());
+        SweepState next = getLayers().seal(entries, open -> {
+            int deltaBytes = entries.getLength();
+            open.advanceSweep(context, commit, committed, otherBytes + deltaBytes, windowStartSequence, entries);
+            sweptBytes = entries.getLength() - deltaBytes;
+        });
         next.writeTo(section, commit.sequence());
-        section.writeVarLong(deltaBytes);
+        section.writeVarLong(entries.getLength() - sweptBytes);
         section.writeBytes(entries.getArray(), 0, entries.getLength());
         return next.getRebuildStart();
     }
@@ -205,7 +204,7 @@ public final class KeyValueTable implements Table {
 
     @Override
     public void exportSections(int targetBytes, Consumer<byte[]> sections) {
-        EntryCursor cursor = committed.openCursor(Bytes.EMPTY, cell -> cell.committed);
+        EntryCursor cursor = committed.openCursor(Bytes.EMPTY);
         SweepState exported = new SweepState(new ContentSummary(), new RebuildStart(0, 0));
         boolean hasEntry = cursor.advance();
         long sectionIndex = 0;
@@ -214,7 +213,7 @@ public final class KeyValueTable implements Table {
             for (; hasEntry && entries.getLength() < targetBytes; hasEntry = cursor.advance()) {
                 if (cursor.getValue() != null) {
                     Entries.writeEntry(entries, cursor.getKey(), cursor.getValue());
-                    exported.recordChange(cursor.getKey(), Entries.hashKey(cursor.getKey()), null, cursor.getValue());
+                    exported.content.addEntry(cursor);
                 }
             }
             ByteWriter section = new ByteWriter(entries.getLength() + 64);

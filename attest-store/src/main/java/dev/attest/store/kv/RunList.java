@@ -47,9 +47,8 @@ final class RunList {
     }
 
     /** Returns the entries from {@code from} on, below those of {@code overlay}. Valid until the next read of this list. */
-    EntryCursor openCursor(EntryCursor overlay, byte[] from) {
-        List<EntryCursor> cursors = new ArrayList<>(readers.size() + 1);
-        cursors.add(overlay);
+    EntryCursor openCursor(List<EntryCursor> overlay, byte[] from) {
+        List<EntryCursor> cursors = new ArrayList<>(overlay);
         for (RunReader reader : readers) {
             cursors.add(reader.seek(from));
         }

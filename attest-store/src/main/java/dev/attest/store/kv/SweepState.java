@@ -6,7 +6,6 @@ import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.TableContext;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +16,12 @@ final class SweepState {
     /** The bytes swept per byte of new changelog data. Above 1, so that a sweep overtakes appended keys. */
     private static final int SWEEP_RATE = 2;
 
+    /** The new data between sweeps that free no changelog, as a multiple of the live size. */
+    private static final int RARE_SWEEP_SPAN = 32;
+
     final ContentSummary content;
 
-    /** The start of the last complete sweep. */
+    /** The start of the last complete sweep; sequence number 0 before the store's first commit. */
     private RebuildStart rebuildStart;
 
     /** New changelog bytes since the last sweep ended. */
@@ -75,12 +77,17 @@ final class SweepState {
         return rebuildStart;
     }
 
-    void recordChange(byte[] key, long keyHash, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
-        content.add(key, keyHash, oldValue, -1);
-        content.add(key, keyHash, newValue, 1);
-        if (active != null && Arrays.compareUnsigned(key, active.cursor()) < 0) {
-            active.swept().add(key, keyHash, oldValue, -1);
-            active.swept().add(key, keyHash, newValue, 1);
+    /** Adds the entry of a version if {@code sign} is 1, and removes it if -1. A tombstone is no entry. */
+    void addVersion(VersionLog log, long address, long keyHash, int sign) {
+        int valueLength = log.getValueLength(address);
+        if (valueLength >= 0) {
+            int byteCount = log.getKeyLength(address) + valueLength;
+            long digest =
+                    Entries.computeDigest(keyHash, log.getSegment(address), log.getValueStart(address), valueLength);
+            content.addEntry(byteCount, digest, sign);
+            if (active != null && log.compareKey(address, active.cursor(), 0, active.cursor().length) < 0) {
+                active.swept().addEntry(byteCount, digest, sign);
+            }
         }
     }
 
@@ -93,37 +100,37 @@ final class SweepState {
     void advanceSweep(
             TableContext context,
             TableCommit commit,
-            UncommittedLayers layers,
+            CommittedEntries entries,
             long newBytes,
             long windowStartSequence,
             ByteWriter output) {
-        if (content.entryCount == 0) {
+        if (content.entryCount == 0 || rebuildStart.sequence() == 0) {
             endSweep(commit.asRebuildStart());
             return;
         }
         long slackBytes = context.options().sweepSlackBytes();
         if (active == null) {
             idleBytes += newBytes;
-            // A sweep frees nothing while a window keeps much older commits.
-            boolean isOldEnough =
-                    2 * (commit.sequence() - rebuildStart.sequence()) >= commit.sequence() - windowStartSequence;
-            if (!isOldEnough || idleBytes < content.byteCount / 2 + slackBytes) {
+            // While a window keeps older commits, a sweep only shortens a replay of the key-value stores alone.
+            long dueBytes = rebuildStart.sequence() < windowStartSequence
+                    ? content.byteCount / 2
+                    : RARE_SWEEP_SPAN * content.byteCount;
+            if (idleBytes < dueBytes + slackBytes) {
                 return;
             }
             active = new ActiveSweep(commit.asRebuildStart(), Bytes.EMPTY, new ContentSummary());
         }
         ContentSummary swept = active.swept();
         long targetBytes = swept.byteCount + Math.max(SWEEP_RATE * newBytes, slackBytes / 16);
-        EntryCursor cursor = layers.openCursor(active.cursor());
+        EntryCursor cursor = entries.openLatestCursor(active.cursor());
         while (cursor.advance()) {
             byte[] key = cursor.getKey();
             if (swept.byteCount >= targetBytes) {
                 active = new ActiveSweep(active.start(), key, swept);
                 return;
             }
-            long keyHash = Entries.hashKey(key);
-            swept.add(key, keyHash, cursor.getValue(), 1);
-            if (cursor.getValue() != null && !layers.isSealed(key, keyHash)) {
+            if (cursor.getValue() != null) {
+                swept.addEntry(cursor);
                 Entries.writeEntry(output, key, cursor.getValue());
             }
         }

@@ -3,46 +3,59 @@ package dev.attest.store.kv;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The open and the sealed layer of one store. */
+/**
+ * The open and the sealed layer of one store: the end of its {@link VersionLog}. The open layer has one version of each
+ * key that it has changed or loaded, and overwrites it in place if the length allows.
+ */
 final class UncommittedLayers implements KeyValueBuffer {
     private final CommittedEntries committed;
-    private final List<Cell> openCells = new ArrayList<>();
-    private final List<Cell> sealedCells = new ArrayList<>();
-    private long openBytes;
+    private final VersionLog log;
+    private long sealedEnd;
+    private SweepState sealedState;
+
+    /** The sealed state, without the entries that the open layer has replaced. */
+    private SweepState openState;
+
     private boolean isDropped;
 
-    /** The cell of the last access: a put usually follows a get of the same key. */
-    private @Nullable Cell lastCell;
+    /** The version of the last access: a put usually follows a get of the same key. */
+    private long lastAddress = VersionLog.NONE;
+
+    private long lastKeyHash;
 
     /** A range without live entries, so that repeated scans of a queue do not pass its tombstones again. */
     private byte[] emptyFrom = Bytes.EMPTY;
 
     private byte @Nullable [] emptyTo = Bytes.EMPTY;
 
-    UncommittedLayers(CommittedEntries committed) {
+    UncommittedLayers(CommittedEntries committed, SweepState state) {
         this.committed = committed;
+        log = committed.log;
+        sealedEnd = log.getTail();
+        sealedState = state;
+        openState = state.copy();
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return loadCell(key).current;
+        loadVersion(key);
+        return log.copyValue(lastAddress);
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
-        writeValue(key, Objects.requireNonNull(value, "value"));
+        writeValue(key, value, value.length);
     }
 
     @Override
     public void delete(byte[] key) {
-        writeValue(key, null);
+        writeValue(key, Bytes.EMPTY, -1);
     }
 
     @Override
@@ -53,7 +66,8 @@ final class UncommittedLayers implements KeyValueBuffer {
         if (limit <= 0 || start == null || (to != null && Arrays.compareUnsigned(start, to) >= 0)) {
             return List.of();
         }
-        List<Map.Entry<byte[], byte[]>> entries = CommittedEntries.collectEntries(openCursor(start), to, limit);
+        List<Map.Entry<byte[], byte[]>> entries =
+                committed.openLatestCursor(start).collectEntries(to, limit);
         if (!startsInEmptyRange) {
             emptyFrom = from.clone();
         }
@@ -61,102 +75,108 @@ final class UncommittedLayers implements KeyValueBuffer {
         return entries;
     }
 
-    /** Returns the entries from {@code from} on, seen through both layers. */
-    EntryCursor openCursor(byte[] from) {
-        return committed.openCursor(from, cell -> cell.current);
-    }
-
-    boolean isSealed(byte[] key, long keyHash) {
-        Cell cell = committed.cells.findCell(key, 0, key.length, keyHash);
-        return cell != null && cell.isIn(Cell.SEALED);
-    }
-
     long getOpenBytes() {
-        return openBytes;
+        return log.getTail() - sealedEnd;
     }
 
-    /** Moves the open layer's changes to the sealed layer, encodes them, and adds them to {@code state}. */
-    void seal(ByteWriter delta, SweepState state) {
-        for (Cell cell : openCells) {
-            if (!Arrays.equals(cell.current, cell.committed)) {
-                Entries.writeEntry(delta, cell.key, cell.current);
-                state.recordChange(cell.key, cell.keyHash, cell.committed, cell.current);
-                committed.cells.enterLayer(cell, Cell.SEALED);
-                cell.sealed = cell.current;
-                sealedCells.add(cell);
-            } else {
-                cell.current = cell.committed;
+    /** Seals the open layer and encodes its changes. Returns the state after {@code sweep} has advanced it. */
+    SweepState seal(ByteWriter delta, Consumer<SweepState> sweep) {
+        long end = log.getTail();
+        for (long address = log.findVersion(sealedEnd, end);
+                address < end;
+                address = log.findNextVersion(address, end)) {
+            int valueLength = log.getValueLength(address);
+            int flags = log.getFlags(address);
+            if ((flags & (VersionLog.CLEAN | VersionLog.DEAD)) == 0 && (valueLength >= 0 || flags != VersionLog.NEW)) {
+                Entries.writeLengths(delta, log.getKeyLength(address), valueLength);
+                delta.writeBytes(
+                        log.getSegment(address),
+                        VersionLog.getKeyStart(address),
+                        log.getKeyLength(address) + Math.max(0, valueLength));
+                openState.addVersion(log, address, log.hashKey(address), 1);
             }
-            committed.cells.leaveLayer(cell, Cell.OPEN);
         }
-        clearOpenLayer();
+        sweep.accept(openState);
+        sealedEnd = end;
+        sealedState = openState;
+        openState = sealedState.copy();
+        return sealedState;
     }
 
-    void commitSealedLayer() {
-        for (Cell cell : sealedCells) {
-            committed.commitValue(cell, cell.sealed);
-            cell.sealed = null;
-            committed.cells.leaveLayer(cell, Cell.SEALED);
-        }
-        sealedCells.clear();
+    /** Returns the state of the layer, which is now committed. */
+    SweepState commitSealedLayer() {
+        committed.commitVersions(sealedEnd);
+        return sealedState;
     }
 
     void discardOpenLayer() {
-        for (Cell cell : openCells) {
-            cell.current = cell.isIn(Cell.SEALED) ? cell.sealed : cell.committed;
-            committed.cells.leaveLayer(cell, Cell.OPEN);
-        }
-        clearOpenLayer();
+        committed.discardVersions(sealedEnd);
+        openState = sealedState.copy();
+        lastAddress = VersionLog.NONE;
         emptyFrom = Bytes.EMPTY;
         emptyTo = Bytes.EMPTY;
     }
 
     /** Drops both layers. Later reads and writes throw. */
     void drop() {
-        discardOpenLayer();
-        for (Cell cell : sealedCells) {
-            cell.sealed = null;
-            cell.current = cell.committed;
-            committed.cells.leaveLayer(cell, Cell.SEALED);
-        }
-        sealedCells.clear();
+        committed.discardVersions(committed.getCommittedEnd());
+        lastAddress = VersionLog.NONE;
         isDropped = true;
     }
 
-    private void writeValue(byte[] key, byte @Nullable [] value) {
-        Cell cell = lastCell;
-        if (cell == null || !cell.isResident() || !Arrays.equals(cell.key, key)) {
-            cell = loadCell(key);
+    private void writeValue(byte[] key, byte[] value, int valueLength) {
+        if (lastAddress < log.getHead() || !log.hasKey(lastAddress, key, 0, key.length)) {
+            loadVersion(key);
         }
-        if (cell.isIn(Cell.OPEN)) {
-            openBytes -= cell.estimateBytes(cell.current);
-        } else {
-            committed.cells.enterLayer(cell, Cell.OPEN);
-            openCells.add(cell);
+        long address = lastAddress;
+        int oldLength = log.getValueLength(address);
+        if (oldLength < 0 && valueLength < 0) {
+            return;
         }
-        if (cell.current == null && value != null && isInEmptyRange(key)) {
-            emptyTo = cell.key;
+        boolean isOpen = address >= sealedEnd;
+        boolean isFirstChange = !isOpen || log.hasFlag(address, VersionLog.CLEAN);
+        int flags = !isFirstChange ? log.getFlags(address) : oldLength < 0 ? VersionLog.NEW : 0;
+        if (!isOpen || oldLength != valueLength) {
+            lastAddress = log.appendVersion(
+                    key, 0, key.length, valueLength, flags, isOpen ? log.getPrevious(address) : address);
+            committed.index.replaceVersion(lastKeyHash, address, lastAddress);
         }
-        cell.current = value;
-        openBytes += cell.estimateBytes(value);
+        if (isOpen) {
+            log.setFlags(address, lastAddress == address ? flags : VersionLog.DEAD);
+        }
+        if (isFirstChange) {
+            openState.addVersion(log, address, lastKeyHash, -1);
+        }
+        log.setValue(lastAddress, value, 0);
+        if (oldLength < 0 && isInEmptyRange(key)) {
+            emptyTo = key;
+        }
     }
 
-    private Cell loadCell(byte[] key) {
+    /** Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary. */
+    private void loadVersion(byte[] key) {
         requireOpen();
-        Cell cell = committed.loadCell(key);
-        lastCell = cell;
-        return cell;
+        long keyHash = Entries.hashKey(key);
+        long address = committed.index.findVersion(key, 0, key.length, keyHash);
+        if (address == VersionLog.NONE) {
+            byte[] value = committed.runs.findValue(key, keyHash);
+            address = log.appendVersion(
+                    key,
+                    0,
+                    key.length,
+                    value == null ? -1 : value.length,
+                    VersionLog.CLEAN | (value == null ? VersionLog.NEW : 0),
+                    VersionLog.NONE);
+            log.setValue(address, value == null ? Bytes.EMPTY : value, 0);
+            committed.index.replaceVersion(keyHash, VersionLog.NONE, address);
+        }
+        lastAddress = address;
+        lastKeyHash = keyHash;
     }
 
     private boolean isInEmptyRange(byte[] key) {
         return (emptyTo == null || Arrays.compareUnsigned(key, emptyTo) < 0)
                 && Arrays.compareUnsigned(key, emptyFrom) >= 0;
-    }
-
-    private void clearOpenLayer() {
-        openCells.clear();
-        openBytes = 0;
-        lastCell = null;
     }
 
     private void requireOpen() {

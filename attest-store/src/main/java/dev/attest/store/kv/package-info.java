@@ -1,4 +1,4 @@
-/** The key-value store: a hash table of cells above key-ordered runs. */
+/** The key-value store: an in-memory log of versions above key-ordered runs. */
 @NullMarked
 package dev.attest.store.kv;
 

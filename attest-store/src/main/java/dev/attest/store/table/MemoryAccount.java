@@ -18,15 +18,6 @@ public final class MemoryAccount implements AutoCloseable {
         this.pool = pool;
     }
 
-    /** Reserves memory that the caller can work without, more slowly. Returns false if the pool is full. */
-    public synchronized boolean tryReserve(long byteCount) {
-        if (isClosed || pool.getUsedBytes() + byteCount > pool.getLimitBytes()) {
-            return false;
-        }
-        reserve(byteCount);
-        return true;
-    }
-
     /** Reserves memory that the caller needs, even above the limit. */
     public synchronized void reserve(long byteCount) {
         if (!isClosed) {
@@ -59,9 +50,9 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.getElasticShare(priority);
     }
 
-    /** Returns whether the pool is above its limit and this account above its fair share. */
-    public synchronized boolean shouldShrink() {
-        return pool.getUsedBytes() > pool.getLimitBytes() && usedBytes > pool.getFairShareBytes();
+    /** Returns the bytes to release until the pool is within its limit or this account within its fair share. */
+    public synchronized long getExcessBytes() {
+        return Math.max(0, Math.min(pool.getUsedBytes() - pool.getLimitBytes(), usedBytes - pool.getFairShareBytes()));
     }
 
     @Override

@@ -1,0 +1,97 @@
+package dev.attest.store.kv;
+
+/**
+ * Maps each key to its latest version, by linear probing. A slot is 32 bits of the key's hash and the address relative to
+ * {@code base}. Slots below the log's head are dead, so eviction does not touch the index.
+ */
+final class VersionIndex {
+    private static final int MIN_SLOT_COUNT = 16;
+    private static final long ADDRESS_MASK = 0xFFFFFFFFL;
+    private static final long DEAD_ADDRESS = 1;
+
+    private final VersionLog log;
+    private final long multiplier;
+    private long[] slots = new long[MIN_SLOT_COUNT];
+    private int usedCount;
+    private long base;
+
+    VersionIndex(VersionLog log, long seed) {
+        this.log = log;
+        multiplier = seed | 1;
+    }
+
+    long getMemoryBytes() {
+        return 8L * slots.length;
+    }
+
+    /** Returns the latest version of the key that is in memory, or {@link VersionLog#NONE}. */
+    long findVersion(byte[] array, int start, int length, long keyHash) {
+        long tag = computeTag(keyHash);
+        for (int index = computeFirstIndex(tag); slots[index] != 0; index = computeNextIndex(index)) {
+            long address = base + (slots[index] ^ tag);
+            if ((slots[index] & ~ADDRESS_MASK) == tag
+                    && address >= log.getHead()
+                    && log.hasKey(address, array, start, length)) {
+                return address;
+            }
+        }
+        return VersionLog.NONE;
+    }
+
+    /** Changes the result of {@link #findVersion} from {@code current} to {@code next}; either can be none. */
+    void replaceVersion(long keyHash, long current, long next) {
+        if (next - base > ADDRESS_MASK || (current == VersionLog.NONE && usedCount >= slots.length / 4 * 3)) {
+            rebuildSlots();
+        }
+        long tag = computeTag(keyHash);
+        int index = computeFirstIndex(tag);
+        if (current == VersionLog.NONE) {
+            while (isLive(slots[index])) {
+                index = computeNextIndex(index);
+            }
+            usedCount += slots[index] == 0 ? 1 : 0;
+        } else {
+            while (slots[index] != (tag | (current - base))) {
+                index = computeNextIndex(index);
+            }
+        }
+        slots[index] = tag | Math.max(DEAD_ADDRESS, next - base);
+    }
+
+    /** Drops the dead slots, and leaves the table at most half full. */
+    void rebuildSlots() {
+        long[] previous = slots;
+        long newBase = log.getHead() - DEAD_ADDRESS - 1;
+        usedCount = 0;
+        for (long slot : previous) {
+            usedCount += isLive(slot) ? 1 : 0;
+        }
+        slots = new long[Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(usedCount))];
+        for (long slot : previous) {
+            if (isLive(slot)) {
+                int index = computeFirstIndex(slot);
+                while (slots[index] != 0) {
+                    index = computeNextIndex(index);
+                }
+                slots[index] = slot - (newBase - base);
+            }
+        }
+        base = newBase;
+    }
+
+    private boolean isLive(long slot) {
+        return slot != 0 && base + (slot & ADDRESS_MASK) >= log.getHead();
+    }
+
+    private long computeTag(long keyHash) {
+        return (keyHash * multiplier) & ~ADDRESS_MASK;
+    }
+
+    private int computeFirstIndex(long slot) {
+        return (int) (((slot >>> 32) * slots.length) >>> 32);
+    }
+
+    private int computeNextIndex(int index) {
+        return (index + 1) & (slots.length - 1);
+    }
+}

@@ -1,0 +1,205 @@
+package dev.attest.store.kv;
+
+import dev.attest.store.io.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Versions of keys, appended to byte segments, so that the garbage collector sees no object per entry. An address only
+ * grows, except by {@link #truncate}. A version never spans two segments.
+ *
+ * <pre>
+ * version: key length and flags (4), value length or -1 (4), distance to the previous version or 0 (4), key, value
+ * </pre>
+ */
+final class VersionLog {
+    /** Below every address. */
+    static final long NONE = 0;
+
+    /** A copy of what the runs hold, not a change. */
+    static final int CLEAN = 1;
+
+    /** Replaced by a later version in the same layer. */
+    static final int DEAD = 2;
+
+    /** The key had no live entry before this version. */
+    static final int NEW = 4;
+
+    private static final int FLAG_BITS = 3;
+    private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
+    private static final int PADDING = -1;
+    private static final int HEADER_BYTES = 12;
+    private static final int SEGMENT_BITS = 14;
+    private static final int SEGMENT_BYTES = 1 << SEGMENT_BITS;
+    private static final int MAX_ENTRY_BYTES = 128 << 20;
+
+    private byte[][] segments = new byte[4][];
+    private long firstSegment = 1;
+    private long head = SEGMENT_BYTES;
+    private long tail = SEGMENT_BYTES;
+
+    /** Returns the lowest address that is still in memory. */
+    long getHead() {
+        return head;
+    }
+
+    long getTail() {
+        return tail;
+    }
+
+    /** Returns a view for another thread, which may read the versions that no longer change. */
+    VersionLog createSnapshot() {
+        VersionLog snapshot = new VersionLog();
+        snapshot.segments = segments.clone();
+        snapshot.firstSegment = firstSegment;
+        return snapshot;
+    }
+
+    /** Appends a version whose value, of {@code valueLength} bytes or -1 for none, {@link #setValue} then fills in. */
+    long appendVersion(byte[] keyArray, int keyStart, int keyLength, int valueLength, int flags, long previous) {
+        if ((long) keyLength + valueLength > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException("a key and value of " + ((long) keyLength + valueLength)
+                    + " bytes exceed the limit of " + MAX_ENTRY_BYTES);
+        }
+        int byteCount = HEADER_BYTES + keyLength + Math.max(0, valueLength);
+        if (getOffset(tail) == 0 || byteCount > SEGMENT_BYTES - getOffset(tail)) {
+            startSegment(byteCount);
+        }
+        long address = tail;
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        Bytes.putInt(segment, offset, (keyLength << FLAG_BITS) | flags);
+        Bytes.putInt(segment, offset + 4, valueLength);
+        Bytes.putInt(segment, offset + 8, previous < head ? 0 : Math.toIntExact(address - previous));
+        System.arraycopy(keyArray, keyStart, segment, offset + HEADER_BYTES, keyLength);
+        tail = computeEnd(address, byteCount);
+        return address;
+    }
+
+    /** Overwrites the value with one of the same length. */
+    void setValue(long address, byte[] array, int start) {
+        System.arraycopy(
+                array, start, getSegment(address), getValueStart(address), Math.max(0, getValueLength(address)));
+    }
+
+    void truncate(long newTail) {
+        tail = newTail;
+    }
+
+    void dropBelow(long newHead) {
+        for (long index = head >>> SEGMENT_BITS; index < newHead >>> SEGMENT_BITS; index++) {
+            if (index - firstSegment < segments.length) {
+                segments[(int) (index - firstSegment)] = Bytes.EMPTY;
+            }
+        }
+        head = newHead;
+    }
+
+    /** Returns the first version at or after {@code address}, or a value of at least {@code end} if there is none. */
+    long findVersion(long address, long end) {
+        boolean isPadding = address < end
+                && (SEGMENT_BYTES - getOffset(address) < HEADER_BYTES
+                        || Bytes.getInt(getSegment(address), getOffset(address)) == PADDING);
+        return isPadding ? roundUp(address) : address;
+    }
+
+    long findNextVersion(long address, long end) {
+        return findVersion(
+                computeEnd(address, HEADER_BYTES + getKeyLength(address) + Math.max(0, getValueLength(address))), end);
+    }
+
+    byte[] getSegment(long address) {
+        return segments[(int) ((address >>> SEGMENT_BITS) - firstSegment)];
+    }
+
+    int getFlags(long address) {
+        return Bytes.getInt(getSegment(address), getOffset(address)) & FLAG_MASK;
+    }
+
+    boolean hasFlag(long address, int flag) {
+        return (getFlags(address) & flag) != 0;
+    }
+
+    void setFlags(long address, int flags) {
+        Bytes.putInt(getSegment(address), getOffset(address), (getKeyLength(address) << FLAG_BITS) | flags);
+    }
+
+    /** Returns the previous version of the key, which can be below the head, or {@link #NONE}. */
+    long getPrevious(long address) {
+        int distance = Bytes.getInt(getSegment(address), getOffset(address) + 8);
+        return distance == 0 ? NONE : address - distance;
+    }
+
+    static int getKeyStart(long address) {
+        return getOffset(address) + HEADER_BYTES;
+    }
+
+    int getKeyLength(long address) {
+        return Bytes.getInt(getSegment(address), getOffset(address)) >>> FLAG_BITS;
+    }
+
+    int getValueStart(long address) {
+        return getKeyStart(address) + getKeyLength(address);
+    }
+
+    /** Returns -1 for a tombstone. */
+    int getValueLength(long address) {
+        return Bytes.getInt(getSegment(address), getOffset(address) + 4);
+    }
+
+    long hashKey(long address) {
+        return Entries.hashKey(getSegment(address), getKeyStart(address), getKeyLength(address));
+    }
+
+    boolean hasKey(long address, byte[] array, int start, int length) {
+        return Arrays.equals(
+                getSegment(address), getKeyStart(address), getValueStart(address), array, start, start + length);
+    }
+
+    int compareKey(long address, byte[] array, int start, int end) {
+        return Arrays.compareUnsigned(
+                getSegment(address), getKeyStart(address), getValueStart(address), array, start, end);
+    }
+
+    int compareKeys(long left, long right) {
+        return compareKey(left, getSegment(right), getKeyStart(right), getValueStart(right));
+    }
+
+    byte[] copyKey(long address) {
+        return Arrays.copyOfRange(getSegment(address), getKeyStart(address), getValueStart(address));
+    }
+
+    byte @Nullable [] copyValue(long address) {
+        int start = getValueStart(address);
+        int length = getValueLength(address);
+        return length < 0 ? null : Arrays.copyOfRange(getSegment(address), start, start + length);
+    }
+
+    private void startSegment(int byteCount) {
+        if (getOffset(tail) > 0 && SEGMENT_BYTES - getOffset(tail) >= HEADER_BYTES) {
+            Bytes.putInt(getSegment(tail), getOffset(tail), PADDING);
+        }
+        tail = roundUp(tail);
+        long index = tail >>> SEGMENT_BITS;
+        if (index - firstSegment >= segments.length) {
+            long headIndex = head >>> SEGMENT_BITS;
+            int keptStart = (int) Math.min(segments.length, headIndex - firstSegment);
+            segments = Arrays.copyOfRange(segments, keptStart, keptStart + 2 * (int) (index - headIndex) + 4);
+            firstSegment = headIndex;
+        }
+        segments[(int) (index - firstSegment)] = new byte[Math.max(SEGMENT_BYTES, byteCount)];
+    }
+
+    /** A version above the segment size has an array of its own. */
+    private static long computeEnd(long address, int byteCount) {
+        return byteCount > SEGMENT_BYTES ? roundUp(address + byteCount) : address + byteCount;
+    }
+
+    private static int getOffset(long address) {
+        return (int) address & (SEGMENT_BYTES - 1);
+    }
+
+    private static long roundUp(long address) {
+        return (address + SEGMENT_BYTES - 1) & -SEGMENT_BYTES;
+    }
+}
