@@ -112,7 +112,7 @@ public final class ImportCommand implements Callable<Integer> {
         String mismatch = PartitionerCheck.findMismatch(
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
         List<ResumePoint> resumePoints = new ArrayList<>();
-        try (Producer<byte[], byte[]> producer = createProducer()) {
+        try (Producer<byte[], byte[]> producer = createProducer(connection)) {
             BatchSender sender =
                     new BatchSender(producer, topic.description().name(), partitionCount, partitioner, mismatch);
             for (Path file : files) {
@@ -134,7 +134,7 @@ public final class ImportCommand implements Callable<Integer> {
         return Main.SUCCESS;
     }
 
-    private Producer<byte[], byte[]> createProducer() {
+    static Producer<byte[], byte[]> createProducer(ConnectionOptions connection) {
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.PRODUCER);
         settings.putIfAbsent("compression.type", "lz4");
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());

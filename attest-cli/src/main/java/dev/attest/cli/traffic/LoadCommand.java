@@ -2,17 +2,22 @@ package dev.attest.cli.traffic;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
+import dev.attest.cli.Main;
+import dev.attest.cli.importer.GeneratedImport;
 import dev.attest.config.KafkaScope;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.load.IdStyle;
 import dev.attest.harness.load.LoadGenerator;
 import dev.attest.harness.load.LoadSettings;
+import dev.attest.harness.load.PaymentSource;
 import dev.attest.harness.load.Workload;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +26,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "load", sortOptions = false, description = "Sends generated payments.")
-public final class LoadCommand implements Runnable {
+public final class LoadCommand implements Callable<Integer> {
     private static final long DEFAULT_EVENT_COUNT = 100_000;
 
     @Mixin
@@ -80,8 +85,27 @@ public final class LoadCommand implements Runnable {
     @Option(names = "--aborts", paramLabel = "SHARE", description = "Transactions to abort. Default: 0.")
     double abortShare;
 
+    @Option(names = "--import", description = "Sends only the IDs, as an import into the running application.")
+    boolean isImport;
+
     @Override
-    public void run() {
+    public Integer call() throws InterruptedException, ExecutionException {
+        if (isImport) {
+            long count = Objects.requireNonNullElse(eventCount, DEFAULT_EVENT_COUNT);
+            GeneratedImport.sendIds(
+                    connection,
+                    new PaymentSource(workload.createWorkload(seed).withIdStyle(idStyle)),
+                    firstIndex,
+                    count,
+                    eventsPerSecond);
+            System.out.printf(Locale.ROOT, "Sent %,d IDs. Seed %d, next index %d.%n", count, seed, firstIndex + count);
+        } else {
+            sendPayments();
+        }
+        return Main.SUCCESS;
+    }
+
+    private void sendPayments() {
         LoadSettings settings = createSettings();
         try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
             ClusterAdmin.getPartitionCount(admin, topic);
