@@ -3,15 +3,21 @@ package dev.attest.cli;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.KafkaScope;
+import dev.attest.harness.cluster.ClusterAdmin;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a Kafka cluster and an application. They override the properties file. */
 public final class ConnectionOptions {
+    private static final int CONNECT_TIMEOUT_MS = 15_000;
+
     @Option(
             names = "--bootstrap-server",
             paramLabel = "HOST:PORT",
@@ -55,6 +61,28 @@ public final class ConnectionOptions {
         Map<String, Object> properties = new HashMap<>(createConfig().getOverrides(scope));
         properties.put(AttestConfig.BOOTSTRAP_SERVERS, getBootstrapServers());
         return properties;
+    }
+
+    /** Like {@link #createConfig}, but fails within seconds if no broker answers, which a client takes a minute to report. */
+    public AttestConfig createReachableConfig() {
+        connectAdmin().close();
+        return createConfig();
+    }
+
+    /** Returns a client that has reached a broker. */
+    public Admin connectAdmin() {
+        Admin admin = Admin.create(getClientProperties(KafkaScope.ADMIN));
+        try {
+            ClusterAdmin.getResult(admin.describeCluster(new DescribeClusterOptions().timeoutMs(CONNECT_TIMEOUT_MS))
+                    .clusterId());
+            return admin;
+        } catch (KafkaException e) {
+            admin.close();
+            throw new ConfigurationException(
+                    "cannot connect to " + getBootstrapServers() + "; check the address and the security settings: "
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     /** Sets {@code key} if its option was given. */

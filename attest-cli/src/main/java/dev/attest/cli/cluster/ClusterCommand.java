@@ -4,7 +4,6 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.cli.TextTable;
-import dev.attest.config.KafkaScope;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.FreePorts;
@@ -102,7 +101,7 @@ public final class ClusterCommand {
             @Mixin ConnectionOptions connection,
             @Mixin JobOptions job,
             @Option(names = "--partitions", paramLabel = "N", required = true) int partitionCount) {
-        try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
+        try (Admin admin = connection.connectAdmin()) {
             PaymentsCluster.createTopics(admin, job, partitionCount);
         }
     }

@@ -50,7 +50,7 @@ public final class GetCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        AttestConfig config = connection.createConfig();
+        AttestConfig config = connection.createReachableConfig();
         ApplicationProgram program =
                 new ApplicationProgram(new JobOptions().createApplication(), config.getApplicationId());
         try (ChangelogSource source = new ChangelogSource(config)) {

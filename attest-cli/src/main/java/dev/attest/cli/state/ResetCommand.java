@@ -5,7 +5,6 @@ import dev.attest.cli.JobOptions;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
-import dev.attest.config.KafkaScope;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Topics;
@@ -43,7 +42,7 @@ public final class ResetCommand implements Runnable {
         AttestConfig config = connection.createConfig();
         String applicationId = config.getApplicationId();
         StatusSource.requireStopped(config);
-        try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
+        try (Admin admin = connection.connectAdmin()) {
             Topics topics = new ApplicationProgram(new JobOptions().createApplication(), applicationId).getTopics();
             List<String> internalTopics = listInternalTopics(admin, topics);
             if (mode.isExecution) {

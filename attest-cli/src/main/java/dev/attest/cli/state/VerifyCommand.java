@@ -29,7 +29,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        AttestConfig config = connection.createConfig();
+        AttestConfig config = connection.createReachableConfig();
         ApplicationDirectory directory = ApplicationDirectory.listApplications(stateDirectory).stream()
                 .filter(candidate -> candidate.getApplicationId().equals(config.getApplicationId()))
                 .findFirst()

@@ -33,7 +33,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (StatusSource source = new StatusSource(connection.createConfig());
+        try (StatusSource source = new StatusSource(connection.createReachableConfig());
                 HttpEndpoints endpoints = http.bindEndpoints()) {
             if (endpoints != null) {
                 StatusPage.servePage(endpoints, source::readStatus);

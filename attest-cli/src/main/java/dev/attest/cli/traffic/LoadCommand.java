@@ -107,7 +107,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     private void sendPayments() {
         LoadSettings settings = createSettings();
-        try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
+        try (Admin admin = connection.connectAdmin()) {
             ClusterAdmin.getPartitionCount(admin, topic);
         }
         LoadGenerator generator = LoadGenerator.start(settings);
