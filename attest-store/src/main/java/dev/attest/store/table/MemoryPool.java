@@ -2,17 +2,25 @@ package dev.attest.store.table;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** One part of the memory budget, shared by all tasks of a directory. Thread-safe. */
 public final class MemoryPool {
     private final long limitBytes;
+    private final @Nullable MemoryPool lender;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong activeDemandBytes = new AtomicLong();
     private final AtomicLong standbyDemandBytes = new AtomicLong();
     private final AtomicInteger accountCount = new AtomicInteger();
 
     public MemoryPool(long limitBytes) {
+        this(limitBytes, null);
+    }
+
+    /** Creates a pool that can also use most of what {@code lender} does not need at the moment. */
+    public MemoryPool(long limitBytes, @Nullable MemoryPool lender) {
         this.limitBytes = limitBytes;
+        this.lender = lender;
     }
 
     public MemoryAccount openAccount() {
@@ -21,7 +29,7 @@ public final class MemoryPool {
     }
 
     public long getLimitBytes() {
-        return limitBytes;
+        return limitBytes + (lender == null ? 0 : lender.getIdleBytes() / 4 * 3);
     }
 
     public long getUsedBytes() {
@@ -34,7 +42,7 @@ public final class MemoryPool {
 
     /** Returns the limit divided by the number of open accounts. */
     public long getFairShareBytes() {
-        return limitBytes / Math.max(1, accountCount.get());
+        return getLimitBytes() / Math.max(1, accountCount.get());
     }
 
     long addBytes(long byteCount) {
@@ -53,6 +61,10 @@ public final class MemoryPool {
                 priority == MemoryAccount.Priority.ACTIVE
                         ? freeBytes / Math.max(1, activeBytes)
                         : (freeBytes - activeBytes) / Math.max(1, standbyDemandBytes.get()));
+    }
+
+    private long getIdleBytes() {
+        return Math.max(0, limitBytes - usedBytes.get() - activeDemandBytes.get() - standbyDemandBytes.get());
     }
 
     void closeAccount(long byteCount) {
