@@ -19,7 +19,7 @@ public interface FileSystem {
     /** Creates {@code file}, which must not exist. */
     WritableFile createFile(Path file) throws IOException;
 
-    /** Opens {@code file}, or throws {@link java.nio.file.NoSuchFileException}. It stays readable after deletion. */
+    /** Opens {@code file}, or throws {@link java.nio.file.NoSuchFileException}. After its deletion, reads can fail. */
     ReadableFile openFile(Path file) throws IOException;
 
     /** Atomically replaces {@code target}, which is in the same directory as {@code source}. */

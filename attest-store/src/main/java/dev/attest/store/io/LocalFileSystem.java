@@ -23,6 +23,9 @@ public final class LocalFileSystem implements FileSystem {
     /** Closing any descriptor of a file releases the process's lock on it, so a locked file is never opened again. */
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
 
+    /** Half of 4,096, the lowest common hard limit of a process. */
+    private static final DescriptorCache DESCRIPTORS = new DescriptorCache(2048);
+
     /** Threads start on demand and end after a minute without work. */
     private static final Executor READ_THREADS = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "attest-read");
@@ -58,7 +61,7 @@ public final class LocalFileSystem implements FileSystem {
 
     @Override
     public ReadableFile openFile(Path file) throws IOException {
-        return new LocalFile(file, StandardOpenOption.READ);
+        return DESCRIPTORS.openFile(file);
     }
 
     @Override

@@ -49,6 +49,9 @@ record MergePolicy(int fanIn, long maxEntryCount) {
             }
         }
         int minInputCount = isComplete ? fanIn : MAX_INPUT_COUNT;
+        if (smallRuns.size() >= minInputCount) {
+            return takeSmallest(smallRuns);
+        }
         for (Map.Entry<Long, List<Run>> generation : generations.entrySet()) {
             boolean isGrowing = generation.getKey().equals(generations.lastKey())
                     || generation.getKey() == Math.floorDiv(lastFlushedStamp, generationSeconds);
@@ -59,7 +62,7 @@ record MergePolicy(int fanIn, long maxEntryCount) {
                 return inputs;
             }
         }
-        return smallRuns.size() >= minInputCount ? takeSmallest(smallRuns) : List.of();
+        return List.of();
     }
 
     /** Returns the smallest group of at least {@code minInputCount} runs whose sizes are similar. */
