@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -73,7 +74,7 @@ public final class Main {
                 || error instanceof StoreException
                 || error instanceof LogDamageException
                 || error instanceof PositionLostException
-                || error instanceof org.apache.kafka.common.KafkaException
+                || error instanceof KafkaException
                 || error instanceof IllegalStateException;
         if (isUsageError || isOperational) {
             System.err.println("attest: " + error.getMessage());

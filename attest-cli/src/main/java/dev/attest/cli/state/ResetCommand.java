@@ -39,7 +39,7 @@ public final class ResetCommand implements Runnable {
 
     @Override
     public void run() {
-        AttestConfig config = connection.createConfig();
+        AttestConfig config = connection.createReachableConfig();
         String applicationId = config.getApplicationId();
         StatusSource.requireStopped(config);
         try (Admin admin = connection.connectAdmin()) {

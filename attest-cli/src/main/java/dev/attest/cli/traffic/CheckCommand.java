@@ -90,7 +90,9 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (Checker checker = Checker.start(createSettings())) {
+        CheckSettings settings = createSettings();
+        connection.connectAdmin().close();
+        try (Checker checker = Checker.start(settings)) {
             CheckReport report = checker.checkAllInputs(idleTimeout);
             if (followDuration != null) {
                 WaitRecorder waits = checker.startRecordingWaits(origin);
