@@ -9,13 +9,11 @@ import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
 import dev.attest.log.TransactionWriter;
 import java.nio.file.Path;
-import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,7 +23,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,12 +157,12 @@ class SkippedMarkerIT {
                 .state();
     }
 
-    /** A session whose commit sends a record to each partition, and then blocks on reading its last record. */
+    /** A session whose commit writes to both partitions, and then waits for a third topic that does not exist yet. */
     private final class PausedCommit {
         final UUID sessionId = UUID.randomUUID();
         private final TransactionWriter writer;
         private final int partition;
-        private CountDownLatch release;
+
         private CompletableFuture<long[]> result;
         private int transactionCount;
 
@@ -177,35 +174,18 @@ class SkippedMarkerIT {
         }
 
         void start(String value) {
-            CountDownLatch latch = new CountDownLatch(1);
-            release = latch;
             transactionCount++;
             result = writer.commit(
                     List.of(
                             createRecord(fixture.getOutput(partition), value),
-                            createRecord(fixture.getChangelog(partition), value)),
-                    new AbstractList<>() {
-                        @Override
-                        public ProducerRecord<byte[], byte[]> get(int index) {
-                            try {
-                                latch.await();
-                            } catch (InterruptedException e) {
-                                throw new IllegalStateException(e);
-                            }
-                            return createRecord(fixture.getChangelog(partition), "barrier");
-                        }
-
-                        @Override
-                        public int size() {
-                            return 1;
-                        }
-                    });
+                            createRecord(new TopicPartition(getAbsentTopic(), 0), value)),
+                    List.of(createRecord(fixture.getChangelog(partition), value)));
         }
 
         /** Waits until both records are replicated. */
         void waitUntilPaused() {
             TopicPartition output = fixture.getOutput(partition);
-            fixture.waitUntil(() -> getEndOffset(fixture.getChangelog(partition)) >= 3L * transactionCount - 2
+            fixture.waitUntil(() -> getEndOffset(fixture.getChangelog(partition)) >= 2L * transactionCount - 1
                     && getResult(admin.describeProducers(List.of(output)).partitionResult(output))
                             .activeProducers()
                             .stream()
@@ -215,12 +195,17 @@ class SkippedMarkerIT {
         }
 
         CompletableFuture<long[]> finish() {
-            release.countDown();
+            getResult(admin.createTopics(List.of(new NewTopic(getAbsentTopic(), Map.of(0, HEALTHY))))
+                    .all());
             return result;
         }
 
         String getTransactionalId() {
             return fixture.topics.applicationId() + "-" + sessionId;
+        }
+
+        private String getAbsentTopic() {
+            return "absent-" + partition + "-" + transactionCount;
         }
 
         private long getEndOffset(TopicPartition selected) {

@@ -19,7 +19,7 @@ final class ClientSettings {
 
     private static final int APPEND_TIMEOUT_MS = 10_000;
     private static final int TRANSACTION_TIMEOUT_MS = 60_000;
-    private static final int BATCH_BYTES = 64 << 10;
+    private static final int BATCH_BYTES = 512 << 10;
 
     /** Kafka clients register an MBean under their ID, which must be unique in the process. */
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
@@ -98,14 +98,11 @@ final class ClientSettings {
                         Long.MAX_VALUE / 2));
     }
 
-    /** Each transaction is flushed, so the long {@code linger.ms} only keeps its batches whole. */
     Map<String, Object> createWriterSettings(String transactionalId) {
         return merge(
                 KafkaScope.PRODUCER,
                 "commit",
                 Map.of(
-                        "linger.ms",
-                        100,
                         "batch.size",
                         BATCH_BYTES,
                         "compression.type",
@@ -115,16 +112,13 @@ final class ClientSettings {
                         "send.buffer.bytes",
                         -1,
                         "transaction.timeout.ms",
-                        TRANSACTION_TIMEOUT_MS,
-                        "metadata.max.idle.ms",
-                        Long.MAX_VALUE / 2),
-                Map.of("acks", "all", "enable.idempotence", true, "transactional.id", transactionalId));
+                        TRANSACTION_TIMEOUT_MS),
+                Map.of("transactional.id", transactionalId));
     }
 
     /** Returns the largest key, value and headers that fit a topic with this {@code max.message.bytes}. */
     int computeMaxRecordBytes(int maxMessageBytes) {
-        long bufferBytes = (Long) config.getOverrides(KafkaScope.PRODUCER).getOrDefault("buffer.memory", 32L << 20);
-        int limitBytes = (int) Math.min(Math.min(maxMessageBytes, getMaxRequestBytes()), bufferBytes);
+        int limitBytes = Math.min(maxMessageBytes, getMaxRequestBytes());
         // Batch and record headers, and the expansion of incompressible data by any codec.
         return Math.max(0, limitBytes - 256 - limitBytes / 512);
     }

@@ -10,6 +10,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerGuard;
+import dev.attest.log.kafka.protocol.TransactionalProducer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class KafkaLog implements Log {
     private final OffsetPublisher offsetPublisher;
     private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
 
+    private final Map<String, Integer> maxMessageBytes = new ConcurrentHashMap<>();
     private final Set<Client> children = ConcurrentHashMap.newKeySet();
     private boolean isClosed;
 
@@ -74,7 +76,7 @@ public final class KafkaLog implements Log {
                             topics.getControl().topic(), topics.getHeartbeat().topic(), topics.getChangelog())
                     .map(log::getAppender)
                     .toList();
-            log.guardMarkers(new Provisioner(log.backgroundAdmin, config, topics).prepareCluster());
+            log.acceptCluster(new Provisioner(log.backgroundAdmin, config, topics).prepareCluster());
             appenders.forEach(Appender::loadMetadata);
             return log;
         } catch (RuntimeException e) {
@@ -86,7 +88,7 @@ public final class KafkaLog implements Log {
     /** Returns a log on which a tool may fence and commit. It creates nothing and refuses nothing. Blocks. */
     public static KafkaLog connectForWriting(AttestConfig config, Topics topics) {
         KafkaLog log = new KafkaLog(config, topics);
-        log.guardMarkers(new ClusterInspector(log.backgroundAdmin)
+        log.acceptCluster(new ClusterInspector(log.backgroundAdmin)
                 .describeCluster(topics.listAll())
                 .join());
         return log;
@@ -114,11 +116,11 @@ public final class KafkaLog implements Log {
 
         return Futures.translate(
                 "start session " + sessionId,
-                () -> addChild(() -> new KafkaTransactionWriter(children::remove))
+                () -> addChild(() -> new KafkaTransactionWriter(() -> markerGuard, children::remove))
                         .initialise(
                                 () -> new TransactionalProducer(
                                         settings.createWriterSettings(topics.getTransactionalId(sessionId)),
-                                        () -> markerGuard),
+                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE)),
                                 listTransactionalTopics()));
     }
 
@@ -172,7 +174,7 @@ public final class KafkaLog implements Log {
                 () -> new ClusterInspector(backgroundAdmin)
                         .describeCluster(topics.listAll())
                         .thenApply(cluster -> {
-                            guardMarkers(cluster);
+                            acceptCluster(cluster);
                             return new SafetyRules(cluster, topics).findViolations();
                         }));
     }
@@ -193,7 +195,8 @@ public final class KafkaLog implements Log {
         backgroundAdmin.close(Duration.ofMillis(500));
     }
 
-    private synchronized void guardMarkers(ClusterState cluster) {
+    private synchronized void acceptCluster(ClusterState cluster) {
+        cluster.topics().values().forEach(this::recordMaxMessageBytes);
         if (cluster.canSkipMarkers() && markerGuard == null && !isClosed) {
             List<TopicPartition> partitions = cluster.selectTopics(listTransactionalTopics()).stream()
                     .flatMap(topic -> IntStream.range(0, topic.getPartitionCount())
@@ -209,6 +212,12 @@ public final class KafkaLog implements Log {
             children.add(guard::close);
             markerGuard = guard;
         }
+    }
+
+    private int recordMaxMessageBytes(TopicState topic) {
+        int limitBytes = (int) topic.getNumber("max.message.bytes");
+        maxMessageBytes.put(topic.getName(), limitBytes);
+        return limitBytes;
     }
 
     private List<String> listTransactionalTopics() {
@@ -242,7 +251,7 @@ public final class KafkaLog implements Log {
                                             ? -1
                                             : partition.leader().id())
                                     .toList(),
-                            settings.computeMaxRecordBytes((int) state.getNumber("max.message.bytes"))));
+                            settings.computeMaxRecordBytes(recordMaxMessageBytes(state))));
         });
         return new LogDescription(clusterId, described);
     }

@@ -1,10 +1,12 @@
 package dev.attest.log.kafka.marker;
 
+import dev.attest.log.kafka.protocol.BrokerConnections;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -25,15 +27,15 @@ final class AbortingFencer {
     private static final long MAX_POLL_INTERVAL_MS = 50;
 
     private final Admin admin;
-    private final ProtocolClient client;
+    private final AdminClientConfig config;
 
-    AbortingFencer(Admin admin, ProtocolClient client) {
+    AbortingFencer(Admin admin, AdminClientConfig config) {
         this.admin = admin;
-        this.client = client;
+        this.config = config;
     }
 
     /** Blocks until the session's state is an abort, which is final, or the ID has no transaction to remember. */
-    void fence(String transactionalId) throws ExecutionException, InterruptedException, IOException {
+    void fence(String transactionalId) throws ExecutionException, InterruptedException {
         long startNanos = System.nanoTime();
         for (long delayMs = 0;
                 System.nanoTime() - startNanos < TIMEOUT_NANOS;
@@ -69,17 +71,21 @@ final class AbortingFencer {
     }
 
     /** Only the session's next state shows the outcome: an error usually means that the state changed meanwhile. */
-    private void requestAbort(String transactionalId, TransactionDescription session)
-            throws ExecutionException, InterruptedException, IOException {
+    private void requestAbort(String transactionalId, TransactionDescription session) throws InterruptedException {
         EndTxnRequestData request = new EndTxnRequestData()
                 .setTransactionalId(transactionalId)
                 .setProducerId(session.producerId())
                 .setProducerEpoch((short) session.producerEpoch())
                 .setCommitted(false);
-        Errors error = ((EndTxnResponse) client.send(session.coordinatorId(), new EndTxnRequest.Builder(request, true)))
-                .error();
-        if (error.exception() instanceof AuthorizationException denied) {
-            throw denied;
+        try (BrokerConnections connections = new BrokerConnections(config)) {
+            Errors error = ((EndTxnResponse)
+                            connections.call(session.coordinatorId(), new EndTxnRequest.Builder(request, true)))
+                    .error();
+            if (error.exception() instanceof AuthorizationException denied) {
+                throw denied;
+            }
+        } catch (IOException e) {
+            // The next description finds the current coordinator.
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka.marker;
 
-import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
@@ -59,10 +59,10 @@ public final class MarkerGuard implements AutoCloseable {
             Predicate<String> isSession,
             ThreadFactory threads) {
         this.admin = admin;
-        ProtocolClient client = new ProtocolClient(admin, adminSettings);
-        fencer = new AbortingFencer(admin, client);
+        AdminClientConfig config = new AdminClientConfig(adminSettings);
+        fencer = new AbortingFencer(admin, config);
         executor = Executors.newCachedThreadPool(threads);
-        executor.execute(new MarkerRepair(admin, client, partitions, isSession));
+        executor.execute(new MarkerRepair(admin, config, partitions, isSession));
     }
 
     /** Completes once the session can never commit again and the coordinator has decided its last transaction. */
@@ -71,7 +71,7 @@ public final class MarkerGuard implements AutoCloseable {
                 () -> {
                     try {
                         fencer.fence(transactionalId);
-                    } catch (ExecutionException | InterruptedException | IOException e) {
+                    } catch (ExecutionException | InterruptedException e) {
                         throw new CompletionException(e);
                     }
                 },

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.marker;
 
+import dev.attest.log.kafka.protocol.BrokerConnections;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeProducersResult;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
@@ -41,13 +43,13 @@ final class MarkerRepair implements Runnable {
             TopicPartition partition, long startOffset, long producerId, int producerEpoch, int coordinatorEpoch) {}
 
     private final Admin admin;
-    private final ProtocolClient client;
+    private final AdminClientConfig config;
     private final List<TopicPartition> partitions;
     private final Predicate<String> isSession;
 
-    MarkerRepair(Admin admin, ProtocolClient client, List<TopicPartition> partitions, Predicate<String> isSession) {
+    MarkerRepair(Admin admin, AdminClientConfig config, List<TopicPartition> partitions, Predicate<String> isSession) {
         this.admin = admin;
-        this.client = client;
+        this.config = config;
         this.partitions = partitions;
         this.isSession = isSession;
     }
@@ -125,14 +127,16 @@ final class MarkerRepair implements Runnable {
                 TransactionResult.forId(outcome == TransactionOutcome.COMMITTED),
                 List.of(partition),
                 /* transactionVersion= */ (short) 0);
-        for (Errors error : client.send(
-                        leader == null ? -1 : leader.id(), new WriteTxnMarkersRequest.Builder(List.of(marker)))
-                .errorCounts()
-                .keySet()) {
-            if (error == Errors.CLUSTER_AUTHORIZATION_FAILED) {
-                throw error.exception("Writing a marker needs the ACL Alter on the cluster");
+        try (BrokerConnections connections = new BrokerConnections(config)) {
+            for (Errors error : connections
+                    .call(leader == null ? -1 : leader.id(), new WriteTxnMarkersRequest.Builder(List.of(marker)))
+                    .errorCounts()
+                    .keySet()) {
+                if (error == Errors.CLUSTER_AUTHORIZATION_FAILED) {
+                    throw error.exception("Writing a marker needs the ACL Alter on the cluster");
+                }
+                error.maybeThrow();
             }
-            error.maybeThrow();
         }
         LOG.warn("Wrote the marker that the coordinator skipped: {} is {}", transaction, outcome);
     }

@@ -1,0 +1,176 @@
+package dev.attest.log.kafka.protocol;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+
+/** Sends a transaction's batches to all their leaders in parallel, until each is acknowledged by all in-sync replicas. */
+final class BatchSender {
+    /** The first version that names topics by ID. From version 12, the leader adds the partition to the transaction. */
+    private static final short MIN_PRODUCE_VERSION = 13;
+
+    private static final long POLL_TIMEOUT_MS = 50;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+    private record TopicIndex(Uuid topicId, int partition) {}
+
+    private record Exchange(Map<TopicIndex, PartitionWrite> writes, ClientResponse response) {}
+
+    private final BrokerConnections connections;
+    private final ProducerConfig config;
+    private final RetryTimer retries;
+    private final Queue<Exchange> exchanges = new ArrayDeque<>();
+    private int timeoutDoublings;
+    private String lastError = "";
+
+    BatchSender(BrokerConnections connections, ProducerConfig config) {
+        this.connections = connections;
+        this.config = config;
+        retries = new RetryTimer(config);
+    }
+
+    /** Blocks until all {@code writes} are complete. After an exception, any of their batches can be in the log. */
+    void sendAll(Collection<PartitionWrite> writes) throws InterruptedException {
+        List<PartitionWrite> pending = new ArrayList<>(writes);
+        long startMs = BrokerConnections.getNowMs();
+        retries.reset();
+        timeoutDoublings = 0;
+        lastError = "no connection to its leader";
+        while (!pending.isEmpty()) {
+            long elapsedMs = BrokerConnections.getNowMs() - startMs;
+            if (elapsedMs > config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)) {
+                throw new TimeoutException(
+                        "cannot write to " + pending.get(0).partition + " within delivery.timeout.ms: " + lastError);
+            }
+            long backoffMs = retries.getRemainingMs();
+            // A new connection takes a moment; one that takes longer can be to a former leader.
+            if (backoffMs == 0 && !sendRequests(pending) && elapsedMs > POLL_TIMEOUT_MS) {
+                connections.refreshMetadata();
+            }
+            connections.poll(backoffMs > 0 ? backoffMs : POLL_TIMEOUT_MS);
+            for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
+                handleResponse(exchange);
+            }
+            pending.removeIf(PartitionWrite::isComplete);
+        }
+    }
+
+    /** Returns whether every pending partition has a leader that is connected. */
+    private boolean sendRequests(List<PartitionWrite> pending) {
+        boolean hasLeaders = true;
+        Map<Node, List<PartitionWrite>> writesByLeader = new HashMap<>();
+        for (PartitionWrite write : pending) {
+            if (!write.isInFlight) {
+                Node leader = connections.findLeader(write.partition);
+                if (leader == null) {
+                    hasLeaders = false;
+                } else {
+                    writesByLeader
+                            .computeIfAbsent(leader, unused -> new ArrayList<>())
+                            .add(write);
+                }
+            }
+        }
+        for (Map.Entry<Node, List<PartitionWrite>> entry : writesByLeader.entrySet()) {
+            if (connections.connect(entry.getKey())) {
+                sendRequest(entry.getKey(), entry.getValue());
+            } else if (pending.stream()
+                    .noneMatch(write ->
+                            write.isInFlight && entry.getKey().equals(connections.findLeader(write.partition)))) {
+                hasLeaders = false;
+            }
+        }
+        return hasLeaders;
+    }
+
+    private void sendRequest(Node leader, List<PartitionWrite> candidates) {
+        // The timeout grows so that a large request gets through a slow network.
+        int timeoutMs = (int) Math.min(
+                Integer.MAX_VALUE, (long) config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG) << timeoutDoublings);
+        ProduceRequestData request = new ProduceRequestData()
+                .setTransactionalId(config.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG))
+                .setAcks((short) -1)
+                .setTimeoutMs(timeoutMs);
+        Map<TopicIndex, PartitionWrite> writes = new HashMap<>();
+        long remainingBytes = config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
+        for (PartitionWrite write : candidates) {
+            remainingBytes -= write.getNextBatch().records().sizeInBytes();
+            if (remainingBytes < 0 && !writes.isEmpty()) {
+                break;
+            }
+            Uuid topicId = connections.getTopicId(write.partition.topic());
+            TopicProduceData topic = request.topicData().find(write.partition.topic(), topicId);
+            if (topic == null) {
+                topic = new TopicProduceData().setName(write.partition.topic()).setTopicId(topicId);
+                request.topicData().add(topic);
+            }
+            topic.partitionData()
+                    .add(new PartitionProduceData()
+                            .setIndex(write.partition.partition())
+                            .setRecords(write.getNextBatch().records()));
+            write.isInFlight = true;
+            writes.put(new TopicIndex(topicId, write.partition.partition()), write);
+        }
+        connections.send(
+                leader,
+                new ProduceRequest.Builder(MIN_PRODUCE_VERSION, ApiKeys.PRODUCE.latestVersion(), request),
+                timeoutMs,
+                response -> exchanges.add(new Exchange(writes, response)));
+    }
+
+    /** A batch that the response does not acknowledge is sent again. */
+    private void handleResponse(Exchange exchange) {
+        exchange.writes().values().forEach(write -> write.isInFlight = false);
+        if (!(BrokerConnections.getBody(exchange.response()) instanceof ProduceResponse response)) {
+            timeoutDoublings = Math.min(
+                    MAX_TIMEOUT_DOUBLINGS,
+                    timeoutDoublings + (exchange.response().wasTimedOut() ? 1 : 0));
+            lastError = "no response from broker " + exchange.response().destination();
+            retries.backOff();
+            return;
+        }
+        boolean hasError = false;
+        for (ProduceResponseData.TopicProduceResponse topic : response.data().responses()) {
+            for (ProduceResponseData.PartitionProduceResponse result : topic.partitionResponses()) {
+                PartitionWrite write = Objects.requireNonNull(
+                        exchange.writes().remove(new TopicIndex(topic.topicId(), result.index())));
+                Errors error = Errors.forCode(result.errorCode());
+                if (error == Errors.NONE) {
+                    write.acknowledgeBatch(result.baseOffset());
+                    continue;
+                }
+                lastError = error + " for " + write.partition + ": "
+                        + Objects.requireNonNullElse(result.errorMessage(), error.message());
+                if (!(error.exception() instanceof RetriableException)) {
+                    throw error.exception(lastError);
+                } else if (error.exception() instanceof InvalidMetadataException) {
+                    connections.refreshMetadata();
+                }
+                hasError = true;
+            }
+        }
+        if (hasError) {
+            retries.backOff();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.attest.log.kafka.protocol;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of one transactional ID to its coordinator, repeated until they have a definite answer. */
+final class CoordinatorClient {
+    private final BrokerConnections connections;
+    private final ProducerConfig config;
+    private final String transactionalId;
+    private final RetryTimer retries;
+    private @Nullable Node coordinator;
+
+    CoordinatorClient(BrokerConnections connections, ProducerConfig config) {
+        this.connections = connections;
+        this.config = config;
+        transactionalId = config.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
+        retries = new RetryTimer(config);
+    }
+
+    /** Returns the epoch of the first transaction. Gives up after {@code max.block.ms}. */
+    ProducerEpoch initialise() throws InterruptedException {
+        InitProducerIdRequestData request = new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG))
+                .setProducerId(RecordBatch.NO_PRODUCER_ID)
+                .setProducerEpoch(RecordBatch.NO_PRODUCER_EPOCH);
+        var response = ((InitProducerIdResponse) call(
+                        new InitProducerIdRequest.Builder(request), config.getLong(ProducerConfig.MAX_BLOCK_MS_CONFIG)))
+                .data();
+        return new ProducerEpoch(response.producerId(), response.producerEpoch());
+    }
+
+    /**
+     * Commits, without a time limit, and returns the epoch of the next transaction. The coordinator recognises a
+     * repeated request by its epoch.
+     */
+    ProducerEpoch commit(ProducerEpoch transaction) throws InterruptedException {
+        EndTxnRequestData request = new EndTxnRequestData()
+                .setTransactionalId(transactionalId)
+                .setProducerId(transaction.producerId())
+                .setProducerEpoch(transaction.epoch())
+                .setCommitted(true);
+        var response = ((EndTxnResponse)
+                        call(new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true), Long.MAX_VALUE))
+                .data();
+        if (response.producerId() == RecordBatch.NO_PRODUCER_ID) {
+            throw new UnsupportedVersionException("the coordinator does not support transaction.version 2");
+        }
+        return new ProducerEpoch(response.producerId(), response.producerEpoch());
+    }
+
+    private AbstractResponse call(AbstractRequest.Builder<?> request, long timeoutMs) throws InterruptedException {
+        long startMs = BrokerConnections.getNowMs();
+        retries.reset();
+        while (true) {
+            try {
+                Node target = coordinator != null ? coordinator : findCoordinator();
+                coordinator = target;
+                AbstractResponse response = connections.call(() -> target, request);
+                response.errorCounts().keySet().forEach(Errors::maybeThrow);
+                return response;
+            } catch (IOException | RetriableException e) {
+                if (BrokerConnections.getNowMs() - startMs > timeoutMs) {
+                    throw new TimeoutException(
+                            "no answer from the coordinator of " + transactionalId + " within " + timeoutMs + " ms", e);
+                }
+                if (!(e instanceof ConcurrentTransactionsException)) {
+                    coordinator = null;
+                }
+            }
+            retries.backOff();
+            for (long delayMs = retries.getRemainingMs(); delayMs > 0; delayMs = retries.getRemainingMs()) {
+                connections.poll(delayMs);
+            }
+        }
+    }
+
+    private Node findCoordinator() throws IOException, InterruptedException {
+        FindCoordinatorRequestData request = new FindCoordinatorRequestData()
+                .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+                .setCoordinatorKeys(List.of(transactionalId));
+        FindCoordinatorResponseData.Coordinator found = ((FindCoordinatorResponse)
+                        connections.call(connections::findIdleBroker, new FindCoordinatorRequest.Builder(request)))
+                .coordinators()
+                .get(0);
+        Errors.forCode(found.errorCode()).maybeThrow();
+        return new Node(found.nodeId(), found.host(), found.port());
+    }
+}

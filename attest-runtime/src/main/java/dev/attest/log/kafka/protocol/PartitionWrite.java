@@ -1,0 +1,48 @@
+package dev.attest.log.kafka.protocol;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * One transaction's batches for one partition. Only the first unacknowledged batch is ever in flight, and a retry sends
+ * the same bytes, so the leader stores each batch once and in order.
+ */
+final class PartitionWrite {
+    final TopicPartition partition;
+    private final Deque<BatchEncoder.Batch> unacknowledged;
+    private final NavigableMap<Integer, Long> offsetsBySequence = new TreeMap<>();
+    boolean isInFlight;
+
+    PartitionWrite(TopicPartition partition, List<BatchEncoder.Batch> batches) {
+        this.partition = partition;
+        unacknowledged = new ArrayDeque<>(batches);
+    }
+
+    boolean isComplete() {
+        return unacknowledged.isEmpty();
+    }
+
+    BatchEncoder.Batch getNextBatch() {
+        return unacknowledged.getFirst();
+    }
+
+    void acknowledgeBatch(long baseOffset) {
+        if (baseOffset < 0) {
+            throw new KafkaException("the leader of " + partition + " acknowledged a batch without its offset");
+        }
+        offsetsBySequence.put(unacknowledged.removeFirst().baseSequence(), baseOffset);
+    }
+
+    /** Returns the offset of the acknowledged record with this sequence number. */
+    long getOffset(int sequence) {
+        Map.Entry<Integer, Long> batch = Objects.requireNonNull(offsetsBySequence.floorEntry(sequence));
+        return batch.getValue() + sequence - batch.getKey();
+    }
+}

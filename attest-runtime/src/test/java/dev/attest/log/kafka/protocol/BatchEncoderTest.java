@@ -1,0 +1,78 @@
+package dev.attest.log.kafka.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka's own decoder is the reference. */
+class BatchEncoderTest {
+    private static final int MAX_BATCH_BYTES = 20_000;
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "lz4", "zstd", "gzip", "snappy"})
+    void batchesDecodeToTheSameRecords(String codec) {
+        BatchEncoder encoder = new BatchEncoder(
+                new ProducerEpoch(7, (short) 3), Compression.of(codec).build(), MAX_BATCH_BYTES);
+        List<SimpleRecord> expected = new ArrayList<>();
+        for (int sequence = 0; sequence < 1_000; sequence++) {
+            long timestampMs = (random.nextLong() & Long.MAX_VALUE) >>> random.nextInt(64);
+            byte[] key = createBytes(6);
+            byte[] value = createBytes(16);
+            Header[] headers = IntStream.range(0, random.nextInt(3))
+                    .mapToObj(i -> new RecordHeader("h\u00e9ader" + i, createBytes(8)))
+                    .toArray(Header[]::new);
+            assertThat(encoder.addRecord(timestampMs, key, value, headers)).isEqualTo(sequence);
+            expected.add(new SimpleRecord(timestampMs, key, value, headers));
+        }
+        List<SimpleRecord> decoded = new ArrayList<>();
+        Set<String> codecs = new HashSet<>();
+        for (BatchEncoder.Batch encoded : encoder.finish()) {
+            assertThat(encoded.records().batches()).hasSize(1);
+            RecordBatch batch = encoded.records().batches().iterator().next();
+            batch.ensureValid();
+            int firstIndex = decoded.size();
+            batch.forEach(record -> {
+                assertThat(record.sequence()).isEqualTo(decoded.size());
+                decoded.add(new SimpleRecord(record));
+            });
+            assertThat(encoded.baseSequence()).isEqualTo(firstIndex);
+            assertThat(batch.lastSequence()).isEqualTo(decoded.size() - 1);
+            assertThat(batch.maxTimestamp())
+                    .isEqualTo(decoded.subList(firstIndex, decoded.size()).stream()
+                            .mapToLong(SimpleRecord::timestamp)
+                            .max()
+                            .orElseThrow());
+            assertThat(List.of(batch.producerId(), batch.producerEpoch(), batch.isTransactional()))
+                    .isEqualTo(List.of(7L, (short) 3, true));
+            assertThat(batch.sizeInBytes() <= MAX_BATCH_BYTES || batch.countOrNull() == 1)
+                    .isTrue();
+            codecs.add(batch.compressionType().name);
+        }
+        assertThat(decoded).isEqualTo(expected);
+        assertThat(codecs).as("incompressible batches stay uncompressed").contains(codec, "none");
+    }
+
+    /** Returns null, zeros or random bytes. */
+    private byte[] createBytes(int maxLengthBits) {
+        byte[] bytes =
+                random.nextInt(10) == 0 ? null : new byte[random.nextInt(1 << random.nextInt(maxLengthBits + 1))];
+        if (bytes != null && random.nextBoolean()) {
+            random.nextBytes(bytes);
+        }
+        return bytes;
+    }
+}
