@@ -65,6 +65,10 @@ final class SafetyRules {
                     "Topics " + exposed
                             + " have neither replicas in several racks (broker.rack) nor flush.messages=1: if all replicas lose power together, committed transactions can be lost or torn");
         }
+        if (cluster.brokers().size() > 1 && !cluster.topics().containsKey(ClusterState.TRANSACTION_LOG)) {
+            warnings.add("The settings of topic " + ClusterState.TRANSACTION_LOG
+                    + " are not checked: it does not exist yet, or the ACLs Describe and DescribeConfigs are missing");
+        }
         for (TopicState input : cluster.selectTopics(topics.inputs())) {
             if (!topics.outputs().contains(input.getName())) {
                 checkReplication(input, warnings);

@@ -38,6 +38,7 @@ class SafetyRulesTest {
                                 "false",
                                 "message.timestamp.type",
                                 "LogAppendTime")));
+        states.put(ClusterState.TRANSACTION_LOG, states.get("out"));
         SafetyRules rules = new SafetyRules(new ClusterState(brokers, 2, new TreeMap<>(), states), TOPICS);
         assertThat(rules.findViolations()).isEmpty();
         assertThat(rules.findWarnings())

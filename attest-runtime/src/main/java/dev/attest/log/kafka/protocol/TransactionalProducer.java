@@ -58,7 +58,7 @@ public final class TransactionalProducer implements AutoCloseable {
 
     /** Blocks until the transaction, which has at least one record, is committed. Each record names its partition. */
     public Offsets commit(
-            List<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
             throws InterruptedException {
         ProducerEpoch current = Objects.requireNonNull(epoch, "the producer is not initialised, or has failed");
         epoch = null;
