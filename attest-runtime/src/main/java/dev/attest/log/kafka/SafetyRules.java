@@ -10,6 +10,8 @@ import org.apache.kafka.common.Node;
 /** The settings of Kafka that the guarantees depend on. Absent topics are not checked. */
 final class SafetyRules {
 
+    private static final int METADATA_VERSION_OF_KAFKA_4_1 = 27;
+
     private final ClusterState cluster;
     private final Topics topics;
 
@@ -27,6 +29,11 @@ final class SafetyRules {
                             + " but must be 2 or more, or a repeated commit request can commit half of the next transaction; run kafka-features upgrade --feature transaction.version=2");
         }
 
+        if (cluster.metadataVersions().values().stream().anyMatch(version -> version < METADATA_VERSION_OF_KAFKA_4_1)) {
+            violations.add(
+                    "Every broker must be Kafka 4.1 or later, which accepts writes by topic ID; the highest supported metadata.version by broker is "
+                            + cluster.metadataVersions());
+        }
         listWrittenTopics().forEach(topic -> checkReplication(topic, violations));
         for (TopicState topic :
                 cluster.selectTopics(Stream.concat(Stream.of(topics.getChangelog()), topics.managed().stream())

@@ -18,6 +18,15 @@ class SafetyRulesTest {
     private static final Topics TOPICS = new Topics("app", List.of("in"), List.of("out"), List.of());
 
     @ParameterizedTest
+    @CsvSource({"25, 1, false", "27, 0, false", "29, 0, false", "30, 0, true"})
+    void classifiesBrokersByTheirHighestMetadataVersion(short version, int violationCount, boolean canSkipMarkers) {
+        ClusterState cluster =
+                new ClusterState(List.of(), 2, new TreeMap<>(Map.of(0, (short) 29, 1, version)), new TreeMap<>());
+        assertThat(new SafetyRules(cluster, TOPICS).findViolations()).hasSize(violationCount);
+        assertThat(cluster.canSkipMarkers()).isEqualTo(canSkipMarkers);
+    }
+
+    @ParameterizedTest
     @CsvSource({"a, b, 9223372036854775807, 0", "a, a, 9223372036854775807, 1", ", , 9223372036854775807, 1", ", , 1, 0"
     })
     void warnsOfReplicasThatCanLosePowerTogether(

@@ -1,0 +1,258 @@
+package dev.attest.faults.log;
+
+import static dev.attest.harness.cluster.ClusterAdmin.getResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.faults.process.CommandResult;
+import dev.attest.faults.process.PaymentsJob;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.FreePorts;
+import dev.attest.harness.cluster.Installation;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.Workload;
+import dev.attest.log.Log;
+import dev.attest.log.LogReader;
+import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A worker on a SASL_SSL listener, with the ACLs that {@code docs/configuration.md} lists. The test's own clients use a
+ * plaintext listener, as a super user.
+ */
+class SecuredBrokerIT {
+    private static final String PASSWORD = "test-password-" + UUID.randomUUID();
+    private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+
+    private static Path directory;
+    private static LocalCluster cluster;
+    private static Map<String, Object> clientSettings;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path temporaryDirectory) {
+        directory = temporaryDirectory;
+        String keyStore = directory.resolve("broker.p12").toString();
+        CommandResult.runCommand(
+                        "",
+                        List.of(
+                                Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                        .toString(),
+                                "-genkeypair",
+                                "-keyalg",
+                                "EC",
+                                "-dname",
+                                "CN=broker",
+                                "-ext",
+                                "SAN=ip:127.0.0.1",
+                                "-keystore",
+                                keyStore,
+                                "-storepass",
+                                PASSWORD))
+                .requireExitCode(0);
+        String secureAddress = "127.0.0.1:" + FreePorts.choosePort();
+        String controllerAddress = "127.0.0.1:" + FreePorts.choosePort();
+        String listeners = "PLAINTEXT://127.0.0.1:{port},SASL_SSL://" + secureAddress;
+        cluster = LocalCluster.start(
+                directory,
+                1,
+                BrokerOptions.createForTests()
+                        .withProperty("listeners", listeners + ",CONTROLLER://" + controllerAddress)
+                        .withProperty("advertised.listeners", listeners)
+                        .withProperty(
+                                "listener.security.protocol.map",
+                                "PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT")
+                        .withProperty("controller.quorum.voters", "0@" + controllerAddress)
+                        .withProperty("ssl.keystore.location", keyStore)
+                        .withProperty("ssl.keystore.password", PASSWORD)
+                        .withProperty("sasl.enabled.mechanisms", "PLAIN")
+                        .withProperty(
+                                "listener.name.sasl_ssl.plain.sasl.jaas.config",
+                                LOGIN_MODULE + "user_worker=\"" + PASSWORD + "\";")
+                        .withProperty(
+                                "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+                        .withProperty("super.users", "User:ANONYMOUS"));
+        clientSettings = Map.of(
+                "bootstrap.servers",
+                secureAddress,
+                "security.protocol",
+                "SASL_SSL",
+                "ssl.truststore.location",
+                keyStore,
+                "ssl.truststore.password",
+                PASSWORD,
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                createLogin(PASSWORD));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void workerRunsAndRecoversWithTheDocumentedAclsAndPublishesItsOffsets() throws IOException {
+
+        try (PaymentsJob job =
+                new PaymentsJob(cluster, directory, "secured", 4, Duration.ofDays(7), Workload.DEFAULT)) {
+            grant(readDocumentedAcls("secured", job.getInputTopic(), job.getOutputTopic()));
+            ChildProcess worker = cluster.startProcess("worker", createCommand(job, clientSettings), Map.of());
+            job.sendEvents(2_000);
+            job.checkResults();
+            worker.restart();
+            job.resendAndCheck();
+
+            // The query of kafka-consumer-groups --describe. The input is not transactional, so offsets count events.
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() -> assertThat(getResult(cluster.getAdmin()
+                                            .listConsumerGroupOffsets("secured")
+                                            .partitionsToOffsetAndMetadata())
+                                    .entrySet()
+                                    .stream()
+                                    .filter(entry -> entry.getKey().topic().equals(job.getInputTopic()))
+                                    .mapToLong(entry -> entry.getValue().offset())
+                                    .sum())
+                            .isEqualTo(4_000));
+            assertThat(worker.readLog()).doesNotContain(PASSWORD, "Authorization");
+
+            Map<String, Object> wrongPassword = new HashMap<>(clientSettings);
+            wrongPassword.put("sasl.jaas.config", createLogin("wrong-" + PASSWORD));
+            worker.kill();
+            assertThat(CommandResult.runCommand("", createCommand(job, wrongPassword))
+                            .requireExitCode(2))
+                    .contains("Authentication failed")
+                    .doesNotContain(PASSWORD);
+        }
+    }
+
+    @Test
+    void everyDocumentedAclIsNeeded() throws IOException {
+        int aclCount = readDocumentedAcls("any", "input", "output").size();
+        assertThat(aclCount).isGreaterThan(5);
+        for (int omitted = 0; omitted <= aclCount; omitted++) {
+            try (KafkaFixture fixture = new KafkaFixture(cluster.getBootstrapServers())) {
+                String id = fixture.topics.applicationId();
+                Topics topics = new Topics(id, List.of("input-of-" + id), List.of("output-of-" + id), List.of());
+                Stream.concat(topics.inputs().stream(), topics.outputs().stream())
+                        .forEach(topic -> cluster.createTopic(topic, 1));
+                List<AclBinding> acls = readDocumentedAcls(
+                        id, topics.inputs().get(0), topics.outputs().get(0));
+                AclBinding removed = omitted < aclCount ? acls.remove(omitted) : null;
+                grant(acls);
+                fixture.settings.putAll(clientSettings);
+                if (removed == null) {
+                    useEveryOperation(fixture, topics);
+                } else if (removed.pattern().resourceType() != ResourceType.GROUP) {
+                    // Without the group's ACL, only the copy of the offsets is lost.
+                    assertThatThrownBy(() -> useEveryOperation(fixture, topics), "without %s", removed)
+                            .hasMessageContaining("AuthorizationException");
+                }
+            }
+        }
+    }
+
+    private static void useEveryOperation(KafkaFixture fixture, Topics topics) {
+        try (Log log = KafkaLog.open(AttestConfig.of(fixture.settings), topics)) {
+            TopicPartition changelog = new TopicPartition(topics.getChangelog(), 0);
+            UUID sessionId = UUID.randomUUID();
+            fixture.waitFor(fixture.waitFor(log.openWriter(sessionId))
+                    .commit(
+                            List.of(LogFixture.createRecord(
+                                    new TopicPartition(topics.outputs().get(0), 0), "output")),
+                            List.of(LogFixture.createRecord(changelog, "commit"))));
+            fixture.waitFor(log.fence(sessionId));
+            assertThat(fixture.readThroughBarrier(log, changelog)).containsExactly("commit");
+            fixture.waitFor(log.deleteRecords(changelog, 1));
+            CursorProbe input = new CursorProbe(
+                    log.openReader(LogReader.Purpose.INPUT),
+                    new TopicPartition(topics.inputs().get(0), 0),
+                    LogReader.EARLIEST);
+            fixture.waitUntil(() -> input.drain().offset() == 0);
+        }
+    }
+
+    /** Parses the rows of the manual's ACL table: resource type, name, operations. */
+    private static List<AclBinding> readDocumentedAcls(String applicationId, String input, String output)
+            throws IOException {
+        String manual = Files.readString(Path.of("../docs/configuration.md"));
+        List<AclBinding> acls = new ArrayList<>();
+        manual.substring(manual.indexOf("### ACLs"))
+                .lines()
+                .dropWhile(line -> !line.startsWith("| ---"))
+                .skip(1)
+                .takeWhile(line -> line.startsWith("|"))
+                .forEach(row -> {
+                    List<String> cells = List.of(row.split("\\s*\\|\\s*"));
+                    ResourceType type = ResourceType.fromString(cells.get(1).replace(' ', '_'));
+                    ResourcePattern pattern = switch (cells.get(2)) {
+                        case "each input" -> new ResourcePattern(type, input, PatternType.LITERAL);
+                        case "each output" -> new ResourcePattern(type, output, PatternType.LITERAL);
+                        case "`<application.id>`" -> new ResourcePattern(type, applicationId, PatternType.LITERAL);
+                        case "prefix `<application.id>-`" ->
+                            new ResourcePattern(type, applicationId + "-", PatternType.PREFIXED);
+                        default -> throw new AssertionError(row);
+                    };
+                    for (String operation : List.of(cells.get(3).split(", "))) {
+                        AclOperation parsed = AclOperation.fromString(operation.replaceAll("(?<=.)[A-Z]", "_$0"));
+                        acls.add(new AclBinding(
+                                pattern, new AccessControlEntry("User:worker", "*", parsed, AclPermissionType.ALLOW)));
+                    }
+                });
+        return acls;
+    }
+
+    private static void grant(List<AclBinding> acls) {
+        getResult(cluster.getAdmin().createAcls(acls).all());
+        await().pollDelay(Duration.ZERO)
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> getResult(cluster.getAdmin()
+                                .describeAcls(AclBindingFilter.ANY)
+                                .values())
+                        .containsAll(acls));
+    }
+
+    private static List<String> createCommand(PaymentsJob job, Map<String, Object> settings) throws IOException {
+        Path file = Files.write(
+                Files.createTempFile(directory, "worker", ".properties"),
+                settings.entrySet().stream().map(Object::toString).toList());
+        return List.of(
+                Installation.getLauncher().toString(),
+                "payments",
+                "--config=" + file,
+                "--application-id=" + job.getApplicationId(),
+                "--input=" + job.getInputTopic(),
+                "--output=" + job.getOutputTopic(),
+                "--state-directory=" + job.getStateDirectory(0));
+    }
+
+    private static String createLogin(String password) {
+        return LOGIN_MODULE + "username=\"worker\" password=\"" + password + "\";";
+    }
+}
