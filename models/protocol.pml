@@ -338,7 +338,7 @@ inline write_marker(n) {
   d_step { n < RECORD_COUNT && record_status[n % RECORD_COUNT] == DECIDED -> record_status[n % RECORD_COUNT] = VISIBLE; record_session[n % RECORD_COUNT] = 0 }
 }
 
-/* The tombstone that follows a fence, from the next owner or from the worker whose session has ended. */
+/* The tombstone that follows a fence, from the coordinator, the next owner or the worker whose session has ended. */
 inline write_tombstone(n) {
   d_step { n < MAX_CLAIMS && claim_is_live[n % MAX_CLAIMS] && is_fenced[claim_session[n % MAX_CLAIMS]] -> remove_claim(n % MAX_CLAIMS) }
 }

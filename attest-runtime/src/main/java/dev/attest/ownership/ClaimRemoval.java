@@ -6,7 +6,7 @@ import dev.attest.runtime.Scheduling;
 import org.jspecify.annotations.Nullable;
 
 /** Removes a claim. A tombstone tells later claimers not to fence, so it follows the fence if one is needed. */
-final class ClaimRemoval {
+public final class ClaimRemoval {
     private final ControlRecord.Claim claim;
     private final OwnershipContext context;
     private final Scheduling scheduling;
@@ -20,7 +20,7 @@ final class ClaimRemoval {
     }
 
     /** For a session that can still have or start a transaction on the task. */
-    static ClaimRemoval startWithFence(ControlRecord.Claim claim, OwnershipContext context, Scheduling scheduling) {
+    public static ClaimRemoval startWithFence(ControlRecord.Claim claim, OwnershipContext context, Scheduling scheduling) {
         ClaimRemoval removal = new ClaimRemoval(claim, context, scheduling);
         removal.fence = new Request<>(
                 "fence session " + claim.sessionId(),
@@ -49,7 +49,7 @@ final class ClaimRemoval {
     }
 
     /** Advances the removal and returns whether this worker has read the tombstone. */
-    boolean pollTombstone() {
+    public boolean pollTombstone() {
         return pollFence()
                 && tombstone != null
                 && tombstone.poll()

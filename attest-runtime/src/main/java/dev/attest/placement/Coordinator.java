@@ -50,7 +50,7 @@ final class Coordinator {
     private final LoadTracker loads;
     private final StallDetector stalls;
     private final LeaderTracker leaders;
-    private final PlacementWriter writer;
+    private final PlacementWriter writer; private final RevokedClaimRemover remover;
     private final @Nullable Ownership[] ownerships;
     private final long[] changeTimesMs;
     private final long timeoutMs;
@@ -66,7 +66,7 @@ final class Coordinator {
         this.detector = detector;
         this.loads = loads;
         stalls = new StallDetector(context.settings().progressTimeoutMs());
-        writer = new PlacementWriter(context);
+        writer = new PlacementWriter(context); remover = new RevokedClaimRemover(context);
         leaders = new LeaderTracker(context);
         ownerships = new Ownership[context.taskCount()];
         changeTimesMs = new long[context.taskCount()];
@@ -75,7 +75,7 @@ final class Coordinator {
 
     /** Plans if anything has changed, and returns the milliseconds until the next call. */
     long planIfDue(long nowMs) {
-        boolean isBalanceDue = nowMs >= nextBalanceMs;
+        remover.pollRemovals(); boolean isBalanceDue = nowMs >= nextBalanceMs;
         if (!isBalanceDue && plannedChangeCount == countChanges()) {
             return nextBalanceMs - nowMs;
         }
@@ -93,11 +93,14 @@ final class Coordinator {
         ClusterState state = createState(isBalanceDue, nowMs);
         Plan plan = Planner.computePlan(state);
         moves = plan.moves();
-        for (Placement placement : plan.placements()) {
+        for (Placement planned : plan.placements()) {
+TaskControl task = state.tasks().get(planned.partition()).control();
+Placement placement = remover.startRemovals(planned, task, nowMs);
+if (placement == null) { continue; }
             if (!writer.write(placement)) {
                 plannedChangeCount = -1;
             } else if (placement.owner() != null
-                    && !state.tasks().get(placement.partition()).control().isOwner(placement.owner())) {
+                    && !task.isOwner(placement.owner())) {
                 LOGGER.info("Placing task {} on worker {}", placement.partition(), placement.owner());
             }
         }

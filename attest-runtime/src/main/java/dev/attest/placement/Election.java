@@ -118,7 +118,7 @@ final class Election {
             long requestId = leadership.reportRequestId() + (needsReports ? 1 : 0);
             Leadership next =
                     new Leadership(succession, livePeers.size(), context.clock().getEpochMs(), requestId);
-            pendingAppend = new ControlWriter(context.log(), context.topics().getControl()).append(next.encode());
+            pendingAppend = context.ownership().writer().append(next.encode());
             sentMs = nowMs;
             requestSentMs = needsReports ? nowMs : requestSentMs;
         }

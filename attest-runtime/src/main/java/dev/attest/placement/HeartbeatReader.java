@@ -77,10 +77,10 @@ final class HeartbeatReader implements AutoCloseable {
         TopicPartition partition = context.topics().getHeartbeat();
         if (offsets == null || offsets.isCompletedExceptionally()) {
             offsets = context.log().getOffsets(partition);
-            var unused = offsets.thenRun(context.wakeup());
+            var unused = offsets.thenRun(context.scheduling()::wake);
         } else if (offsets.isDone()) {
             cursor = reader.openCursor(
-                    partition, new InputPosition(offsets.join().end(), -1), context.wakeup());
+                    partition, new InputPosition(offsets.join().end(), -1), context.scheduling()::wake);
             offsets = null;
             onOpen.run();
         }

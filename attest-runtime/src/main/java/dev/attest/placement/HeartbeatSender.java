@@ -92,7 +92,7 @@ final class HeartbeatSender {
         pendingAppend = append(new Heartbeat(context.worker(), nowMs - startMs, state, stalledMs, details));
         var unused = pendingAppend.thenRun(() -> {
             if (isWaiting) {
-                context.wakeup().run();
+                context.scheduling().wake();
             }
         });
     }

@@ -39,8 +39,8 @@ final class PlacementWriter {
         if (writes.containsKey(placement.partition())) {
             return false;
         }
-        ControlWriter writer = new ControlWriter(context.log(), context.topics().getControl());
-        writes.put(placement.partition(), new Write(placement, writer.append(placement)));
+        
+        writes.put(placement.partition(), new Write(placement, context.ownership().writer().append(placement)));
         return true;
     }
 }

@@ -154,18 +154,15 @@ final class ControlLoop extends Loop {
                 context.settings().applicationId(),
                 taskCount,
                 dispatcher.getSlots().size());
-        return new PlacementActor(new PlacementContext(
-                getWorkerId(),
+        return new PlacementActor(new PlacementContext(context.ownership(),
                 context.settings(),
                 context.program().getTopics(),
                 taskCount,
                 context.log(),
-                control,
                 this::createReport,
                 monitor::getDescription,
                 context.clock(),
-                random,
-                this::wake));
+                random, this));
     }
 
     /** Waits for the coordinator to move the tasks, closes the copies, and announces the exit, each with a timeout. */

@@ -25,8 +25,19 @@ class FailoverTest {
         assertThat(application.waitUntilRunning()).isBetween(800L, FAILOVER_MS);
         application.scheduler.runFor(15_000);
         assertThat(application.placementCount).as("no standby is replaced yet").isEqualTo(4);
-        application.waitUntil(application::hasAllStandbys);
-    }
+        assertThat(application.fenceCount).as("one fence for the session, not one per new owner").isEqualTo(1);
+application.waitUntil(application::hasAllStandbys); }
+
+@ParameterizedTest
+@MethodSource("listSeeds")
+void newOwnersFenceWhenCoordinatorCannot(int seed) {
+ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+application.listSuccession().get(0).canFence = false;
+
+application.findOrdinaryWorker().kill();
+
+assertThat(application.waitUntilRunning()).isBetween(1_800L, FAILOVER_MS + 1_600);
+}
 
     @ParameterizedTest
     @MethodSource("listSeeds")
@@ -73,7 +84,7 @@ class FailoverTest {
         coordinator.setPaused(false);
         application.scheduler.runFor(20_000);
 
-        assertThat(application.revocationCount).isZero();
+        assertThat(application.fenceCount).isZero();
         assertThat(application.listTasks(coordinator)).hasSize(4);
     }
 
@@ -164,7 +175,7 @@ class FailoverTest {
             application.scheduler.runFor(5_000);
         }
 
-        assertThat(application.revocationCount).isZero();
+        assertThat(application.fenceCount).isZero();
         assertThat(application.listLiveWorkers())
                 .allSatisfy(worker -> assertThat(application.listTasks(worker)).hasSize(6));
     }

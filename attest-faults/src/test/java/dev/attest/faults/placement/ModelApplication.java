@@ -38,7 +38,7 @@ final class ModelApplication {
     final Placement[] placements;
     int ownerChangeCount;
     int placementCount;
-    int revocationCount;
+    int fenceCount;
 
     private final Map<WorkerId, ModelWorker> workers = new LinkedHashMap<>();
     private final int standbyCount;
@@ -75,7 +75,7 @@ final class ModelApplication {
             Placement previous = placements[placement.partition()];
             ownerChangeCount += previous != null && Objects.equals(previous.owner(), placement.owner()) ? 0 : 1;
             placementCount++;
-            revocationCount += placement.revokedClaims().size();
+            
             placements[placement.partition()] = placement;
         } else if (record instanceof ControlRecord.Beacon beacon) {
             WireReader reader = new WireReader("beacon", beacon.payload(), 1);
@@ -86,7 +86,7 @@ final class ModelApplication {
     void resetCounters() {
         ownerChangeCount = 0;
         placementCount = 0;
-        revocationCount = 0;
+        fenceCount = 0;
     }
 
     UUID createId() {

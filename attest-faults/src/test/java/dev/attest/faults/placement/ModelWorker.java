@@ -1,4 +1,11 @@
 package dev.attest.faults.placement;
+import java.lang.reflect.Proxy;
+import dev.attest.log.Log;
+import java.util.concurrent.CompletableFuture;
+
+import dev.attest.ownership.Fencer;
+import dev.attest.ownership.OwnershipContext;
+
 
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Claim;
@@ -47,7 +54,7 @@ final class ModelWorker extends Loop {
     /** The partitions with complete state; a restarted worker shares it. */
     final SortedSet<Integer> disk;
 
-    boolean isLeaving;
+    boolean isLeaving; boolean canFence = true;
     long stalledSinceMs = Long.MAX_VALUE;
     long cpuNanos;
     long maxStepNanos;
@@ -133,17 +140,11 @@ final class ModelWorker extends Loop {
         if (placement == null) {
             LogDescription description = application.cluster.describeTopics(ModelApplication.TOPICS.listAll());
             placement = new PlacementActor(new PlacementContext(
-                    id,
-                    settings,
-                    ModelApplication.TOPICS,
-                    application.taskCount,
-                    log,
-                    control,
+                    new OwnershipContext(id, control, writer, new Fencer(createFencingLog())), settings, ModelApplication.TOPICS, application.taskCount, log,
                     this::createReport,
                     () -> description,
                     scheduler,
-                    scheduler.getRandom().split(),
-                    this::wake));
+                    scheduler.getRandom().split(), this));
         }
         if (stalledSinceMs == Long.MAX_VALUE) {
             copies.forEach(this::advanceCopy);
@@ -165,7 +166,14 @@ final class ModelWorker extends Loop {
         }
     }
 
-    private void advanceCopy(int partition, Copy copy) {
+    /** Returns a log whose {@code fence} is counted and can hang. */
+private Log createFencingLog() {
+return (Log) Proxy.newProxyInstance(Log.class.getClassLoader(), new Class<?>[] {Log.class}, (proxy, method, arguments) -> {
+application.fenceCount++;
+return canFence ? method.invoke(log, arguments) : new CompletableFuture<Void>();
+}); }
+
+private void advanceCopy(int partition, Copy copy) {
         TaskControl task = control.getTask(partition);
         boolean isOwner = task.isOwner(id);
         boolean hasClaim =
@@ -195,7 +203,7 @@ final class ModelWorker extends Loop {
                 && others.stream()
                         .allMatch(claim -> claim.value().worker().equals(id)
                                 || task.placement().value().revokedClaims().contains(claim.offset()))) {
-            others.forEach(claim -> writer.appendTombstone(claim.value()).isDone());
+            application.fenceCount += others.size(); others.forEach(claim -> writer.appendTombstone(claim.value()).isDone());
             copy.claim = new Claim(
                     partition,
                     application.createId(),
