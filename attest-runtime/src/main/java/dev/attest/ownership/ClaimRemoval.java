@@ -20,7 +20,8 @@ public final class ClaimRemoval {
     }
 
     /** For a session that can still have or start a transaction on the task. */
-    public static ClaimRemoval startWithFence(ControlRecord.Claim claim, OwnershipContext context, Scheduling scheduling) {
+    public static ClaimRemoval startWithFence(
+            ControlRecord.Claim claim, OwnershipContext context, Scheduling scheduling) {
         ClaimRemoval removal = new ClaimRemoval(claim, context, scheduling);
         removal.fence = new Request<>(
                 "fence session " + claim.sessionId(),

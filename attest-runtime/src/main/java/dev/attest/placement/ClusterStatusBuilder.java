@@ -1,6 +1,8 @@
 package dev.attest.placement;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.task.CopyReport;
 import java.util.Comparator;
@@ -21,25 +23,16 @@ final class ClusterStatusBuilder {
     private ClusterStatusBuilder() {}
 
     static ClusterStatus build(
-            int taskCount,
-            @Nullable WorkerId coordinator,
-            List<Peer> livePeers,
-            List<ControlRecord.Placement> placements,
-            List<ControlRecord.Halt> halts) {
+            int taskCount, @Nullable WorkerId coordinator, List<Peer> livePeers, ControlView control) {
         ClusterStatusBuilder builder = new ClusterStatusBuilder();
         livePeers.forEach(builder::addWorker);
-        Map<Integer, ControlRecord.Placement> placementsByPartition = new HashMap<>();
-        placements.forEach(placement -> placementsByPartition.put(placement.partition(), placement));
-        Map<Integer, String> haltReasons = new HashMap<>();
-        halts.forEach(halt -> haltReasons.put(halt.partition(), halt.reason()));
         return new ClusterStatus(
                 builder.workers.containsKey(coordinator) ? coordinator : null,
                 builder.workers.values().stream()
                         .sorted(Comparator.comparing(ClusterStatus.Worker::name))
                         .toList(),
                 IntStream.range(0, taskCount)
-                        .mapToObj(partition -> builder.createTask(
-                                partition, placementsByPartition.get(partition), haltReasons.get(partition)))
+                        .mapToObj(partition -> builder.createTask(partition, control.getTask(partition)))
                         .toList());
     }
 
@@ -61,11 +54,12 @@ final class ClusterStatusBuilder {
         }
     }
 
-    private ClusterStatus.Task createTask(
-            int partition, ControlRecord.@Nullable Placement placement, @Nullable String haltReason) {
-        if (placement == null) {
+    private ClusterStatus.Task createTask(int partition, TaskControl task) {
+        String haltReason = task.halt() == null ? null : task.halt().reason();
+        if (task.placement() == null) {
             return new ClusterStatus.Task(partition, null, List.of(), haltReason);
         }
+        ControlRecord.Placement placement = task.placement().value();
         WorkerId owner = placement.owner();
         return new ClusterStatus.Task(
                 partition,

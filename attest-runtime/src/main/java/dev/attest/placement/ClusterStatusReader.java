@@ -1,7 +1,8 @@
 package dev.attest.placement;
 
-import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlState;
+import dev.attest.control.Logged;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
@@ -11,8 +12,8 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Clock;
+import dev.attest.store.CorruptionException;
 import dev.attest.store.InputPosition;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ public final class ClusterStatusReader {
     private final Log log;
     private final Topics topics;
     private final Semaphore wakeups = new Semaphore(0);
-    private final Map<ByteBuffer, ControlRecord> controlRecords = new LinkedHashMap<>();
+    private final ControlState control = new ControlState();
     private final Map<WorkerId, Peer> peers = new LinkedHashMap<>();
     private final Set<WorkerId> liveWorkers = new HashSet<>();
 
@@ -70,14 +70,13 @@ public final class ClusterStatusReader {
         if (changelog == null || described.size() < topics.listAll().size()) {
             return Optional.empty();
         }
-        // The control topic is read up to its end again afterwards, so that placements are as recent as reports.
         try (LogReader controlReader = log.openReader(LogReader.Purpose.CONTROL);
                 LogReader heartbeatReader = log.openReader(LogReader.Purpose.CONTROL);
-                Cursor control = openCursor(controlReader, topics.getControl(), LogReader.EARLIEST)) {
-            OffsetRange range = log.getOffsets(topics.getControl()).join();
-            readControl(control, range);
+                Cursor cursor = openCursor(controlReader, topics.getControl(), LogReader.EARLIEST)) {
+            readControl(cursor);
             readHeartbeats(heartbeatReader);
-            applyControl(control);
+            // Placements should be as recent as the reports.
+            readControl(cursor);
         }
         return Optional.of(createStatus(changelog.getPartitionCount()));
     }
@@ -86,27 +85,20 @@ public final class ClusterStatusReader {
         return reader.openCursor(partition, new InputPosition(offset, -1), wakeups::release);
     }
 
-    private void readControl(Cursor cursor, OffsetRange range) throws InterruptedException {
+    private void readControl(Cursor cursor) throws InterruptedException {
+        OffsetRange range = log.getOffsets(topics.getControl()).join();
         long startMs = Clock.SYSTEM.getMonotonicMs();
-        long position = range.start();
-        while (position < range.end()) {
-            waitForRecords(topics.getControl(), startMs);
-            position = Math.max(position, applyControl(cursor));
-        }
-    }
-
-    /** Applies the fetched records, and returns the position after them, or -1 if there are none. */
-    private long applyControl(Cursor cursor) {
-        long position = -1;
-        for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
-            for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
-                controlRecords.compute(
-                        ByteBuffer.wrap(record.key()),
-                        (key, previous) -> record.value() == null ? null : ControlCodec.decodeValue(record.value()));
+        while (Math.max(range.start(), control.getPosition()) < range.end()) {
+            Cursor.Batch batch = cursor.poll();
+            if (batch == null) {
+                waitForRecords(topics.getControl(), startMs);
+            } else {
+                control.apply(batch, partition -> {});
             }
-            position = batch.next().offset();
         }
-        return position;
+        if (control.getReadError() != null) {
+            throw new LogException(control.getReadError(), null);
+        }
     }
 
     private void readHeartbeats(LogReader reader) throws InterruptedException {
@@ -120,9 +112,7 @@ public final class ClusterStatusReader {
             while (position < range.end() || !hasHeardEveryone(Clock.SYSTEM.getMonotonicMs() - backlogReadMs)) {
                 waitForRecords(topics.getHeartbeat(), startMs);
                 for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
-                    batch.records()
-                            .forEach(record ->
-                                    addHeartbeat(Heartbeat.decode(record.value()), record.offset() >= range.end()));
+                    batch.records().forEach(record -> addHeartbeat(record.value(), record.offset() >= range.end()));
                     backlogReadMs = position < range.end() ? Clock.SYSTEM.getMonotonicMs() : backlogReadMs;
                     position = batch.next().offset();
                 }
@@ -139,7 +129,14 @@ public final class ClusterStatusReader {
         }
     }
 
-    private void addHeartbeat(Heartbeat heartbeat, boolean isNew) {
+    private void addHeartbeat(byte @Nullable [] value, boolean isNew) {
+        Heartbeat heartbeat;
+        try {
+            heartbeat = Heartbeat.decode(value);
+        } catch (CorruptionException e) {
+            // The coordinator skips it too, and logs it.
+            return;
+        }
         if (heartbeat.state() == Heartbeat.State.EXITED) {
             peers.remove(heartbeat.worker());
             return;
@@ -161,23 +158,17 @@ public final class ClusterStatusReader {
         return waitedMs >= LIVENESS_TIMEOUT_MS
                 || (!peers.isEmpty()
                         && liveWorkers.containsAll(peers.keySet())
-                        && listRecords(ControlRecord.Placement.class).stream()
-                                .allMatch(placement ->
-                                        placement.owner() == null || liveWorkers.contains(placement.owner())));
-    }
-
-    private <T extends ControlRecord> List<T> listRecords(Class<T> type) {
-        return controlRecords.values().stream()
-                .filter(type::isInstance)
-                .map(type::cast)
-                .toList();
+                        && control.listPartitions().stream()
+                                .map(partition -> control.getTask(partition).placement())
+                                .allMatch(placement -> placement == null
+                                        || placement.value().owner() == null
+                                        || liveWorkers.contains(
+                                                placement.value().owner())));
     }
 
     private @Nullable Leadership findLeadership() {
-        return listRecords(ControlRecord.Beacon.class).stream()
-                .findFirst()
-                .map(Leadership::decode)
-                .orElse(null);
+        Logged<ControlRecord.Beacon> beacon = control.getBeacon();
+        return beacon == null ? null : Leadership.decode(beacon.value());
     }
 
     private ClusterStatus createStatus(int taskCount) {
@@ -191,7 +182,6 @@ public final class ClusterStatusReader {
                         ? null
                         : leadership.succession().stream().findFirst().orElse(null),
                 livePeers,
-                listRecords(ControlRecord.Placement.class),
-                listRecords(ControlRecord.Halt.class));
+                control);
     }
 }

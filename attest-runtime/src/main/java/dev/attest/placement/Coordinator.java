@@ -50,7 +50,8 @@ final class Coordinator {
     private final LoadTracker loads;
     private final StallDetector stalls;
     private final LeaderTracker leaders;
-    private final PlacementWriter writer; private final RevokedClaimRemover remover;
+    private final PlacementWriter writer;
+    private final RevokedClaimRemover remover;
     private final @Nullable Ownership[] ownerships;
     private final long[] changeTimesMs;
     private final long timeoutMs;
@@ -66,7 +67,8 @@ final class Coordinator {
         this.detector = detector;
         this.loads = loads;
         stalls = new StallDetector(context.settings().progressTimeoutMs());
-        writer = new PlacementWriter(context); remover = new RevokedClaimRemover(context);
+        writer = new PlacementWriter(context);
+        remover = new RevokedClaimRemover(context);
         leaders = new LeaderTracker(context);
         ownerships = new Ownership[context.taskCount()];
         changeTimesMs = new long[context.taskCount()];
@@ -75,7 +77,8 @@ final class Coordinator {
 
     /** Plans if anything has changed, and returns the milliseconds until the next call. */
     long planIfDue(long nowMs) {
-        remover.pollRemovals(); boolean isBalanceDue = nowMs >= nextBalanceMs;
+        remover.pollRemovals();
+        boolean isBalanceDue = nowMs >= nextBalanceMs;
         if (!isBalanceDue && plannedChangeCount == countChanges()) {
             return nextBalanceMs - nowMs;
         }
@@ -94,13 +97,14 @@ final class Coordinator {
         Plan plan = Planner.computePlan(state);
         moves = plan.moves();
         for (Placement planned : plan.placements()) {
-TaskControl task = state.tasks().get(planned.partition()).control();
-Placement placement = remover.startRemovals(planned, task, nowMs);
-if (placement == null) { continue; }
+            TaskControl task = state.tasks().get(planned.partition()).control();
+            Placement placement = remover.startRemovals(planned, task, nowMs);
+            if (placement == null) {
+                continue;
+            }
             if (!writer.write(placement)) {
                 plannedChangeCount = -1;
-            } else if (placement.owner() != null
-                    && !task.isOwner(placement.owner())) {
+            } else if (placement.owner() != null && !task.isOwner(placement.owner())) {
                 LOGGER.info("Placing task {} on worker {}", placement.partition(), placement.owner());
             }
         }

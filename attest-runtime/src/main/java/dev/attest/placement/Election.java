@@ -1,7 +1,6 @@
 package dev.attest.placement;
 
 import dev.attest.control.ControlRecord;
-import dev.attest.control.ControlWriter;
 import dev.attest.control.Logged;
 import dev.attest.control.WorkerId;
 import dev.attest.store.CorruptionException;

@@ -1,7 +1,6 @@
 package dev.attest.placement;
 
 import dev.attest.control.ControlRecord.Placement;
-import dev.attest.control.ControlWriter;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import java.util.HashMap;
@@ -39,8 +38,10 @@ final class PlacementWriter {
         if (writes.containsKey(placement.partition())) {
             return false;
         }
-        
-        writes.put(placement.partition(), new Write(placement, context.ownership().writer().append(placement)));
+
+        writes.put(
+                placement.partition(),
+                new Write(placement, context.ownership().writer().append(placement)));
         return true;
     }
 }

@@ -1,5 +1,7 @@
 package dev.attest.placement;
 
+import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.ownership.ClaimRemoval;
@@ -8,9 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import dev.attest.control.ControlRecord.Claim;
-import dev.attest.control.ControlRecord.Placement;
 
 /**
  * Lets the coordinator fence a revoked session once and remove its claims. A broker serves the fences of one session
@@ -44,7 +43,8 @@ final class RevokedClaimRemover {
             if (planned.revokedClaims().contains(claim.offset())) {
                 Attempt attempt = attempts.computeIfAbsent(
                         claim.value(),
-                        key -> new Attempt(ClaimRemoval.startWithFence(key, context.ownership(), context.scheduling()), nowMs));
+                        key -> new Attempt(
+                                ClaimRemoval.startWithFence(key, context.ownership(), context.scheduling()), nowMs));
                 if (nowMs - attempt.startMs() >= context.settings().failureTimeoutMs()
                         || (current != null && current.revokedClaims().contains(claim.offset()))) {
                     revokedClaims.add(claim.offset());

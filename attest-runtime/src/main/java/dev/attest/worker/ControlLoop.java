@@ -154,7 +154,8 @@ final class ControlLoop extends Loop {
                 context.settings().applicationId(),
                 taskCount,
                 dispatcher.getSlots().size());
-        return new PlacementActor(new PlacementContext(context.ownership(),
+        return new PlacementActor(new PlacementContext(
+                context.ownership(),
                 context.settings(),
                 context.program().getTopics(),
                 taskCount,
@@ -162,7 +163,8 @@ final class ControlLoop extends Loop {
                 this::createReport,
                 monitor::getDescription,
                 context.clock(),
-                random, this));
+                random,
+                this));
     }
 
     /** Waits for the coordinator to move the tasks, closes the copies, and announces the exit, each with a timeout. */

@@ -25,19 +25,22 @@ class FailoverTest {
         assertThat(application.waitUntilRunning()).isBetween(800L, FAILOVER_MS);
         application.scheduler.runFor(15_000);
         assertThat(application.placementCount).as("no standby is replaced yet").isEqualTo(4);
-        assertThat(application.fenceCount).as("one fence for the session, not one per new owner").isEqualTo(1);
-application.waitUntil(application::hasAllStandbys); }
+        assertThat(application.fenceCount)
+                .as("one fence for the session, not one per new owner")
+                .isEqualTo(1);
+        application.waitUntil(application::hasAllStandbys);
+    }
 
-@ParameterizedTest
-@MethodSource("listSeeds")
-void newOwnersFenceWhenCoordinatorCannot(int seed) {
-ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
-application.listSuccession().get(0).canFence = false;
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void newOwnersFenceWhenCoordinatorCannot(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+        application.listSuccession().get(0).canFence = false;
 
-application.findOrdinaryWorker().kill();
+        application.findOrdinaryWorker().kill();
 
-assertThat(application.waitUntilRunning()).isBetween(1_800L, FAILOVER_MS + 1_600);
-}
+        assertThat(application.waitUntilRunning()).isBetween(1_800L, FAILOVER_MS + 1_600);
+    }
 
     @ParameterizedTest
     @MethodSource("listSeeds")

@@ -75,7 +75,7 @@ final class ModelApplication {
             Placement previous = placements[placement.partition()];
             ownerChangeCount += previous != null && Objects.equals(previous.owner(), placement.owner()) ? 0 : 1;
             placementCount++;
-            
+
             placements[placement.partition()] = placement;
         } else if (record instanceof ControlRecord.Beacon beacon) {
             WireReader reader = new WireReader("beacon", beacon.payload(), 1);

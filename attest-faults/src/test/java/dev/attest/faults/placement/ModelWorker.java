@@ -1,11 +1,4 @@
 package dev.attest.faults.placement;
-import java.lang.reflect.Proxy;
-import dev.attest.log.Log;
-import java.util.concurrent.CompletableFuture;
-
-import dev.attest.ownership.Fencer;
-import dev.attest.ownership.OwnershipContext;
-
 
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Claim;
@@ -13,7 +6,10 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
+import dev.attest.ownership.Fencer;
+import dev.attest.ownership.OwnershipContext;
 import dev.attest.placement.PlacementActor;
 import dev.attest.placement.PlacementContext;
 import dev.attest.placement.WorkerReport;
@@ -25,11 +21,13 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedLog;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The production {@link PlacementActor} and {@link ControlReader} on a simulated log, with tasks that only follow the
@@ -54,7 +52,8 @@ final class ModelWorker extends Loop {
     /** The partitions with complete state; a restarted worker shares it. */
     final SortedSet<Integer> disk;
 
-    boolean isLeaving; boolean canFence = true;
+    boolean isLeaving;
+    boolean canFence = true;
     long stalledSinceMs = Long.MAX_VALUE;
     long cpuNanos;
     long maxStepNanos;
@@ -140,11 +139,16 @@ final class ModelWorker extends Loop {
         if (placement == null) {
             LogDescription description = application.cluster.describeTopics(ModelApplication.TOPICS.listAll());
             placement = new PlacementActor(new PlacementContext(
-                    new OwnershipContext(id, control, writer, new Fencer(createFencingLog())), settings, ModelApplication.TOPICS, application.taskCount, log,
+                    new OwnershipContext(id, control, writer, new Fencer(createFencingLog())),
+                    settings,
+                    ModelApplication.TOPICS,
+                    application.taskCount,
+                    log,
                     this::createReport,
                     () -> description,
                     scheduler,
-                    scheduler.getRandom().split(), this));
+                    scheduler.getRandom().split(),
+                    this));
         }
         if (stalledSinceMs == Long.MAX_VALUE) {
             copies.forEach(this::advanceCopy);
@@ -167,13 +171,15 @@ final class ModelWorker extends Loop {
     }
 
     /** Returns a log whose {@code fence} is counted and can hang. */
-private Log createFencingLog() {
-return (Log) Proxy.newProxyInstance(Log.class.getClassLoader(), new Class<?>[] {Log.class}, (proxy, method, arguments) -> {
-application.fenceCount++;
-return canFence ? method.invoke(log, arguments) : new CompletableFuture<Void>();
-}); }
+    private Log createFencingLog() {
+        return (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (proxy, method, arguments) -> {
+                    application.fenceCount++;
+                    return canFence ? method.invoke(log, arguments) : new CompletableFuture<Void>();
+                });
+    }
 
-private void advanceCopy(int partition, Copy copy) {
+    private void advanceCopy(int partition, Copy copy) {
         TaskControl task = control.getTask(partition);
         boolean isOwner = task.isOwner(id);
         boolean hasClaim =
@@ -203,7 +209,8 @@ private void advanceCopy(int partition, Copy copy) {
                 && others.stream()
                         .allMatch(claim -> claim.value().worker().equals(id)
                                 || task.placement().value().revokedClaims().contains(claim.offset()))) {
-            application.fenceCount += others.size(); others.forEach(claim -> writer.appendTombstone(claim.value()).isDone());
+            application.fenceCount += others.size();
+            others.forEach(claim -> writer.appendTombstone(claim.value()).isDone());
             copy.claim = new Claim(
                     partition,
                     application.createId(),
