@@ -23,6 +23,7 @@ enum Fault {
     LEADER_OUTAGE(2, true, (faults, machine) -> faults.network().removeLeaders()),
     OPEN_CHANGELOG_TRANSACTION(1, false, (faults, machine) -> faults.network().holdChangelogTransaction()),
     CONTROL_COMPACTION(2, true, (faults, machine) -> faults.network().compactControl()),
+    TOMBSTONE_EXPIRY(1, true, (faults, machine) -> faults.network().expireTombstones()),
     CONFLICTING_PLACEMENT(4, true, (faults, machine) -> faults.network().appendConflictingPlacement()),
     DISK_ERROR(2, true, (faults, machine) -> faults.disks().failOperations(machine)),
     FULL_DISK(1, true, (faults, machine) -> faults.disks().fillDisk(machine)),

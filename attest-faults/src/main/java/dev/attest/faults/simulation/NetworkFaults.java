@@ -8,6 +8,7 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import dev.attest.worker.WorkerStatus;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -68,13 +69,20 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
         schedule.undoLater(transaction::abort);
     }
 
-    /** Tombstones outlast every reader's lag, as the topic's retention ensures; they go when there is no reader. */
+    /** Keeps the tombstones, whose retention outlasts every reader's lag here. */
     void compactControl() {
         SimulatedPartition control =
                 environment.cluster().getPartition(environment.getTopics().getControl());
         long end = control.getOffsets().end();
-        control.compact(
-                end - getScheduler().drawLogUniform(end), fleet.listProcesses().isEmpty() ? 0 : Long.MAX_VALUE);
+        control.compact(end - getScheduler().drawLogUniform(end), Long.MAX_VALUE);
+    }
+
+    /** Every worker is frozen for a day, in which the brokers remove tombstones that a reader may not have fetched. */
+    void expireTombstones() {
+        environment.cluster().getPartition(environment.getTopics().getControl()).compact(Long.MAX_VALUE, -1);
+        fleet.listProcesses()
+                .forEach(process -> process.getClock()
+                        .advanceMonotonicTime(Duration.ofDays(1).toMillis()));
     }
 
     /** Acts as a second coordinator with an arbitrary view: any owner, any standbys, any claims revoked. */

@@ -1,0 +1,87 @@
+package dev.attest.faults.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.faults.simulation.history.Coverage;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.invariant.DiskHoldsNoUncommittedId;
+import dev.attest.faults.simulation.invariant.Invariant;
+import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the checks which no mutation of the product reaches first can fail too. */
+class InvariantTest {
+    private final Scheduler scheduler = new Scheduler(1);
+    private final PaymentsWorkload workload = new PaymentsWorkload(scheduler);
+    private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
+    private final History history = new History(workload, 1);
+
+    @Test
+    void diskScanFindsAnUncommittedIdAsTextAndAsPackedUuid() {
+        Invariant invariant = new DiskHoldsNoUncommittedId(history, workload, new Coverage());
+        List<String> ids = Stream.generate(() -> new String(
+                                workload.createInput(0, Workload.START_TIME_MS).value(), UTF_8)
+                        .split("\"", -1)[3])
+                .limit(50)
+                .toList();
+        String text = ids.stream().filter(id -> !id.contains("-")).findFirst().orElseThrow();
+        UUID uuid = UUID.fromString(
+                ids.stream().filter(id -> id.contains("-")).findFirst().orElseThrow());
+        byte[] packed = ByteBuffer.allocate(20)
+                .put((byte) 1)
+                .putLong(uuid.getMostSignificantBits())
+                .putLong(uuid.getLeastSignificantBits())
+                .array();
+        for (byte[] content : List.of(text.getBytes(UTF_8), packed)) {
+            StateDisk disk = StateDisk.createEmpty(1);
+            disk.device().writeFile(StateDisk.DIRECTORY.resolve("0/unnamed.run"), content);
+            assertThatThrownBy(() -> invariant.check(new Event.Crashed("worker", disk, false)))
+                    .hasMessageContaining("unnamed.run holds");
+        }
+    }
+
+    @Test
+    void modelFindsADroppedARepeatedAndAWrongResult() {
+        cluster.createTopic("payments", 1, 1_000);
+        cluster.append(workload.createInput(0, Workload.START_TIME_MS));
+        List<ConsumerRecord<byte[], byte[]>> inputs =
+                cluster.getPartition(new TopicPartition("payments", 0)).readCommitted(0);
+        Map<List<ConsumerRecord<byte[], byte[]>>, String> messagesByOutputs = Map.of(
+                List.of(),
+                "result count is 0",
+                List.of(inputs.get(0), inputs.get(0)),
+                "result count is 2",
+                inputs,
+                "result of input offset 0");
+        messagesByOutputs.forEach((outputs, message) -> assertThatThrownBy(
+                        () -> workload.createModel(0).applyCommit(new TreeMap<>(Map.of("payments", inputs)), outputs))
+                .hasMessageContaining(message));
+    }
+
+    @Test
+    void orderCheckFindsAnOutputBehindALaterOne() {
+        Invariant invariant = new OutputsAreOrdered();
+        invariant.check(createCommit(5));
+        assertThatThrownBy(() -> invariant.check(createCommit(4)))
+                .hasMessageContaining("offset 4 is committed after offset 5");
+    }
+
+    private static Event createCommit(long outputOffset) {
+        return new Event.Committed(0, null, List.of(new ConsumerRecord<>("totals", 0, outputOffset, null, null)));
+    }
+}
