@@ -18,6 +18,7 @@ enum Fault {
     STATE_READ(1, true, (faults, machine) -> faults.processes().readCommitted(machine)),
     CLOCK_JUMP(1, true, (faults, machine) -> faults.processes().jumpClock(machine)),
     NETWORK_PARTITION(3, true, (faults, machine) -> faults.network().partitionWorker(machine)),
+    PARTIAL_PARTITION(8, true, (faults, machine) -> faults.network().blockRoutes(machine)),
     LOST_MESSAGES(2, true, (faults, machine) -> faults.network().loseMessages(machine)),
     SLOW_NETWORK(1, true, (faults, machine) -> faults.network().delayMessages(machine)),
     LEADER_OUTAGE(2, true, (faults, machine) -> faults.network().removeLeaders()),

@@ -4,12 +4,15 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogDescription;
+import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import dev.attest.worker.WorkerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -22,6 +25,26 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
             process.getConnection().setBlocked((directions & 1) != 0, (directions & 2) != 0);
             schedule.undoLater(() -> process.getConnection().setBlocked(false, false));
         });
+    }
+
+    /** Cuts some connections of one worker or of all, so that a worker acts on a stale view or stops between steps. */
+    void blockRoutes(Machine machine) {
+        Route.Kind kind = getScheduler().drawElement(List.of(Route.Kind.values()));
+        Route controlFetch = new Route(Route.Kind.FETCH, environment.getTopics().getControl());
+        long salt = environment.drawSeed();
+        Predicate<Route> isDown = switch (getScheduler().getRandom().nextInt(3)) {
+            case 0 -> route -> route.kind() == kind;
+            case 1 ->
+                route -> route.equals(controlFetch)
+                        || route.target().equals(environment.getTopics().getHeartbeat());
+            default -> route -> new SplittableRandom(salt + route.target().hashCode()).nextInt(3) == 0;
+        };
+        for (Machine affected : getScheduler().drawChance(0.2) ? fleet.listEnabled() : List.of(machine)) {
+            FaultSchedule.applyToProcess(affected, process -> {
+                process.getConnection().setRoutesDown(isDown);
+                schedule.undoLater(() -> process.getConnection().setRoutesDown(route -> false));
+            });
+        }
     }
 
     void loseMessages(Machine machine) {

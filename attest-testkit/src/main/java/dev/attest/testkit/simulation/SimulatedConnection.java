@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class SimulatedConnection {
 
     private final Scheduler scheduler;
     private final Queue<Runnable> pausedActions = new ArrayDeque<>();
+    private Predicate<Route> isRouteDown = route -> false;
     private long maxLatencyMs = 2;
     private double lossProbability;
     private boolean isOutboundBlocked;
@@ -56,6 +58,11 @@ public final class SimulatedConnection {
         this.isInboundBlocked = isInboundBlocked;
     }
 
+    /** Blocks both directions of the routes that {@code isRouteDown} accepts, and unblocks the others. */
+    public void setRoutesDown(Predicate<Route> isRouteDown) {
+        this.isRouteDown = isRouteDown;
+    }
+
     /** Stops or continues the client's threads, as SIGSTOP and SIGCONT do. Messages in flight still arrive. */
     public void setPaused(boolean isPaused) {
         this.isPaused = isPaused;
@@ -70,13 +77,13 @@ public final class SimulatedConnection {
     }
 
     /** Sends a request until it has a reply or {@code timeoutMs} has elapsed. Cancelling the result ends the retries. */
-    <T> CompletableFuture<T> call(long timeoutMs, Handler<T> handler) {
-        return new Call<>(timeoutMs, handler, null).start();
+    <T> CompletableFuture<T> call(Route route, long timeoutMs, Handler<T> handler) {
+        return new Call<>(route, timeoutMs, handler, null).start();
     }
 
     /** Like {@link #call} without a timeout, but a request without a reply waits on the broker in {@code waitQueue}. */
-    <T> CompletableFuture<T> callAndWait(Handler<T> handler, Consumer<Runnable> waitQueue) {
-        return new Call<>(NO_TIMEOUT, handler, waitQueue).start();
+    <T> CompletableFuture<T> callAndWait(Route route, Handler<T> handler, Consumer<Runnable> waitQueue) {
+        return new Call<>(route, NO_TIMEOUT, handler, waitQueue).start();
     }
 
     private void scheduleInClient(long delayMs, Runnable action) {
@@ -98,12 +105,14 @@ public final class SimulatedConnection {
 
     private final class Call<T> {
         private final CompletableFuture<T> result = new CompletableFuture<>();
+        private final Route route;
         private final long timeoutMs;
         private final long startMs = scheduler.getMonotonicMs();
         private final Handler<T> handler;
         private final @Nullable Consumer<Runnable> waitQueue;
 
-        Call(long timeoutMs, Handler<T> handler, @Nullable Consumer<Runnable> waitQueue) {
+        Call(Route route, long timeoutMs, Handler<T> handler, @Nullable Consumer<Runnable> waitQueue) {
+            this.route = route;
             this.timeoutMs = timeoutMs;
             this.handler = handler;
             this.waitQueue = waitQueue;
@@ -120,7 +129,7 @@ public final class SimulatedConnection {
             }
             if (scheduler.getMonotonicMs() - startMs > timeoutMs) {
                 result.completeExceptionally(new LogException("no reply within " + timeoutMs + " ms", null));
-            } else if (isOutboundBlocked || scheduler.drawChance(lossProbability)) {
+            } else if (isOutboundBlocked || isRouteDown.test(route) || scheduler.drawChance(lossProbability)) {
                 if (waitQueue == null && scheduler.drawChance(LATE_ARRIVAL_PROBABILITY)) {
                     scheduler.schedule(scheduler.drawLogUniform(MAX_LATE_ARRIVAL_MS), this::computeReply);
                 }
@@ -137,7 +146,7 @@ public final class SimulatedConnection {
             }
             if (reply == null && waitQueue != null) {
                 waitQueue.accept(this::receiveRequest);
-            } else if (isInboundBlocked || scheduler.drawChance(lossProbability)) {
+            } else if (isInboundBlocked || isRouteDown.test(route) || scheduler.drawChance(lossProbability)) {
                 scheduleInClient(REQUEST_TIMEOUT_MS, this::sendRequest);
             } else if (reply == null) {
                 scheduleInClient(RETRY_BACKOFF_MS, this::sendRequest);

@@ -73,17 +73,24 @@ public final class SimulatedLog implements Log {
     @Override
     public CompletableFuture<TransactionWriter> openWriter(UUID sessionId) {
         TransactionalId id = cluster.getTransactionalId(sessionId);
-        return callThen(id::bumpEpoch, epoch -> new SimulatedWriter(cluster, connection, id, epoch, closeActions));
+        return callThen(
+                id.getRoute(),
+                id::bumpEpoch,
+                epoch -> new SimulatedWriter(cluster, connection, id, epoch, closeActions));
     }
 
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
-        return callThen(cluster.getTransactionalId(sessionId)::bumpEpoch, epoch -> null);
+        TransactionalId id = cluster.getTransactionalId(sessionId);
+        return callThen(id.getRoute(), id::bumpEpoch, epoch -> null);
     }
 
     @Override
     public CompletableFuture<OffsetRange> getOffsets(TopicPartition partition) {
-        return connection.call(DELIVERY_TIMEOUT_MS, createLeaderHandler(partition, SimulatedPartition::getOffsets));
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, SimulatedPartition::getOffsets));
     }
 
     @Override
@@ -92,17 +99,19 @@ public final class SimulatedLog implements Log {
             leader.deleteBefore(offset);
             return offset;
         });
-        return callThen(handler, startOffset -> null);
+        return callThen(new Route(Route.Kind.ADMIN, partition), handler, startOffset -> null);
     }
 
     @Override
     public CompletableFuture<LogDescription> describeTopics(List<String> topics) {
-        return connection.call(DELIVERY_TIMEOUT_MS, () -> cluster.describeTopics(topics));
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "topics"), DELIVERY_TIMEOUT_MS, () -> cluster.describeTopics(topics));
     }
 
     @Override
     public CompletableFuture<List<String>> findUnsafeSettings() {
-        return connection.call(DELIVERY_TIMEOUT_MS, cluster::getUnsafeSettings);
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "settings"), DELIVERY_TIMEOUT_MS, cluster::getUnsafeSettings);
     }
 
     /** Discards {@code offsets}: the simulated cluster has no consumer groups. */
@@ -126,20 +135,22 @@ public final class SimulatedLog implements Log {
             }
             return offsets;
         });
-        connection.call(DELIVERY_TIMEOUT_MS, handler).whenComplete((reply, failure) -> {
-            queuedAppends.remove(partition);
-            if (!queue.isEmpty()) {
-                sendBatch(partition, queue);
-            }
-            for (int index = 0; index < batch.size(); index++) {
-                if (failure == null) {
-                    appendListener.accept(batch.get(index).record(), offsets.get(index));
-                    batch.get(index).result().complete(offsets.get(index));
-                } else {
-                    batch.get(index).result().completeExceptionally(failure);
-                }
-            }
-        });
+        connection
+                .call(new Route(Route.Kind.PRODUCE, partition), DELIVERY_TIMEOUT_MS, handler)
+                .whenComplete((reply, failure) -> {
+                    queuedAppends.remove(partition);
+                    if (!queue.isEmpty()) {
+                        sendBatch(partition, queue);
+                    }
+                    for (int index = 0; index < batch.size(); index++) {
+                        if (failure == null) {
+                            appendListener.accept(batch.get(index).record(), offsets.get(index));
+                            batch.get(index).result().complete(offsets.get(index));
+                        } else {
+                            batch.get(index).result().completeExceptionally(failure);
+                        }
+                    }
+                });
     }
 
     private <T> SimulatedConnection.Handler<T> createLeaderHandler(
@@ -152,9 +163,9 @@ public final class SimulatedLog implements Log {
 
     /** Unlike {@code thenApply}, passes a failure on without wrapping it. */
     private <T, R> CompletableFuture<R> callThen(
-            SimulatedConnection.Handler<T> handler, Function<T, @Nullable R> conversion) {
+            Route route, SimulatedConnection.Handler<T> handler, Function<T, @Nullable R> conversion) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        connection.call(DELIVERY_TIMEOUT_MS, handler).whenComplete((reply, failure) -> {
+        connection.call(route, DELIVERY_TIMEOUT_MS, handler).whenComplete((reply, failure) -> {
             if (failure == null) {
                 result.complete(conversion.apply(reply));
             } else {

@@ -97,6 +97,7 @@ final class SimulatedReader implements LogReader {
         private void startFetch() {
             if (fetch == null && failure == null && batches.size() < MAX_BUFFERED_BATCHES) {
                 fetch = connection.callAndWait(
+                        new Route(Route.Kind.FETCH, partition),
                         this::serveFetch,
                         waiter -> cluster.getPartition(partition).addWaiter(waiter));
                 fetch.whenComplete(this::finishFetch);

@@ -115,14 +115,18 @@ final class SimulatedWriter implements TransactionWriter {
                     ? indexes.size()
                     : 1 + scheduler.getRandom().nextInt(indexes.size());
             List<Integer> batch = indexes.subList(0, count);
-            sendRequest(SimulatedLog.DELIVERY_TIMEOUT_MS, () -> appendBatch(partition, batch), () -> {
-                unacknowledgedCount -= count;
-                if (count < indexes.size()) {
-                    sendRecords(partition, indexes.subList(count, indexes.size()));
-                } else if (unacknowledgedCount == 0) {
-                    sendCommitRequest();
-                }
-            });
+            sendRequest(
+                    new Route(Route.Kind.PRODUCE, partition),
+                    SimulatedLog.DELIVERY_TIMEOUT_MS,
+                    () -> appendBatch(partition, batch),
+                    () -> {
+                        unacknowledgedCount -= count;
+                        if (count < indexes.size()) {
+                            sendRecords(partition, indexes.subList(count, indexes.size()));
+                        } else if (unacknowledgedCount == 0) {
+                            sendCommitRequest();
+                        }
+                    });
         }
 
         private @Nullable Boolean appendBatch(TopicPartition partition, List<Integer> batch) {
@@ -145,13 +149,15 @@ final class SimulatedWriter implements TransactionWriter {
                 return true;
             };
             sendRequest(
+                    id.getRoute(),
                     SimulatedConnection.NO_TIMEOUT,
                     handler,
                     () -> result.complete(Arrays.copyOfRange(offsets, outputCount, offsets.length)));
         }
 
-        private void sendRequest(long timeoutMs, SimulatedConnection.Handler<Boolean> handler, Runnable continuation) {
-            CompletableFuture<Boolean> request = connection.call(timeoutMs, handler);
+        private void sendRequest(
+                Route route, long timeoutMs, SimulatedConnection.Handler<Boolean> handler, Runnable continuation) {
+            CompletableFuture<Boolean> request = connection.call(route, timeoutMs, handler);
             requests.add(request);
             request.whenComplete((reply, failure) -> {
                 if (failure == null) {

@@ -21,6 +21,10 @@ final class TransactionalId {
         this.sessionId = sessionId;
     }
 
+    Route getRoute() {
+        return new Route(Route.Kind.TRANSACTION_COORDINATOR, sessionId);
+    }
+
     /** Aborts the open transaction, invalidates all earlier epochs and returns the new one. */
     int bumpEpoch() {
         if (current != null) {
