@@ -34,7 +34,7 @@ final class EntryLog {
         this.expectedLength = expectedLength;
     }
 
-    /** Returns an empty log that allocates room for as much as this one holds, once it has an entry. */
+    /** Returns an empty log that expects to hold as much as this one. */
     EntryLog createSuccessor() {
         return new EntryLog(hasher, new KeyDictionary(keys.getKeyCount()), length + length / 16);
     }
@@ -44,7 +44,7 @@ final class EntryLog {
         int offset = length;
         length = Math.addExact(offset, HEADER_BYTES + Members.getLength(shape));
         if (length > array.length) {
-            array = Arrays.copyOf(array, Math.max(expectedLength, length + length / 2));
+            array = Arrays.copyOf(array, Capacities.chooseCapacity(length, expectedLength));
         }
         Bytes.putLong(array, offset, stamp << 16 | shape);
         Bytes.putInt(array, offset + 8, keyCode);

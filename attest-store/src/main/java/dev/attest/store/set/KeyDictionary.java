@@ -21,7 +21,7 @@ final class KeyDictionary {
         this(0);
     }
 
-    /** Allocates room for {@code expectedKeyCount} keys when it first grows. */
+    
     KeyDictionary(int expectedKeyCount) {
         this.expectedKeyCount = expectedKeyCount;
     }
@@ -101,7 +101,7 @@ final class KeyDictionary {
     }
 
     private void growArrays() {
-        int capacity = 2 * Integer.highestOneBit(Math.max(keyCount, expectedKeyCount));
+        int capacity = 2 * Integer.highestOneBit(Capacities.chooseCapacity(keyCount, expectedKeyCount));
         hashes = Arrays.copyOf(hashes, capacity);
         offsets = Arrays.copyOf(offsets, capacity + 1);
         slots = new int[2 * capacity];

@@ -37,7 +37,7 @@ final class Memtable {
         this.expectedEntryCount = expectedEntryCount;
     }
 
-    /** Returns an empty memtable that allocates room for as much as this one holds, once it has an entry. */
+    /** Returns an empty memtable that expects to hold as much as this one. */
     Memtable createSuccessor() {
         return new Memtable(log.createSuccessor(), log.getEntryCount());
     }
@@ -106,9 +106,7 @@ final class Memtable {
 
     private void indexNewEntries() {
         if (!hasCapacity()) {
-            int entryCount = log.getEntryCount();
-            int capacity =
-                    entryCount < expectedEntryCount ? expectedEntryCount + expectedEntryCount / 4 : 2 * entryCount;
+            int capacity = Capacities.chooseCapacity(log.getEntryCount(), expectedEntryCount + expectedEntryCount / 4);
             tags = new long[capacity / MAX_ENTRIES_PER_GROUP + 1];
             offsets = new int[tags.length * GROUP_SIZE];
             indexedLength = 0;

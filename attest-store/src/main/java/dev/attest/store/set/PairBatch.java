@@ -29,7 +29,7 @@ final class PairBatch {
                     .formatted(Members.MAX_PAIR_BYTES, key.length, member.length));
         }
         if (size == hashes.length) {
-            resizeArrays(Math.max(expectedSize, 2 * size + 1));
+            resizeArrays(Capacities.chooseCapacity(size + 1, expectedSize));
         }
         if (packedLength + member.length > packedMembers.length) {
             packedMembers = Arrays.copyOf(
