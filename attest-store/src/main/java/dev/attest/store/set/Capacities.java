@@ -1,6 +1,5 @@
 package dev.attest.store.set;
 
-
 /** The growth of arrays whose final size is probably that of their predecessor. */
 final class Capacities {
     /** Bounds the unused memory of a task whose rate has dropped. */

@@ -21,7 +21,6 @@ final class KeyDictionary {
         this(0);
     }
 
-    
     KeyDictionary(int expectedKeyCount) {
         this.expectedKeyCount = expectedKeyCount;
     }

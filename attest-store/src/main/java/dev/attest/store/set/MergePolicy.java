@@ -4,6 +4,7 @@ import dev.attest.store.StoreOptions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -58,11 +59,23 @@ record MergePolicy(int fanIn, long maxEntryCount) {
             List<Run> inputs = isGrowing
                     ? selectTier(generation.getValue(), minInputCount)
                     : selectGeneration(generation.getValue());
-            if (!inputs.isEmpty()) {
+            if (!inputs.isEmpty() && !(isGrowing && canWaitForGenerationEnd(inputs, generationSeconds))) {
                 return inputs;
             }
         }
         return List.of();
+    }
+
+    /**
+     * Returns whether the generation ends before the filter probes that merging {@code tier} saves would repay the merge,
+     * if the rate stays as it was. Merging an entry costs about as much as four probes.
+     */
+    private boolean canWaitForGenerationEnd(List<Run> tier, long generationSeconds) {
+        LongSummaryStatistics stamps =
+                tier.stream().mapToLong(run -> run.getLayout().maxStamp()).summaryStatistics();
+        long remainingSeconds = generationSeconds - stamps.getMax() % generationSeconds;
+        return tier.size() < Math.min(MAX_INPUT_COUNT, 3 * fanIn)
+                && remainingSeconds < 2 * (stamps.getMax() - stamps.getMin());
     }
 
     /** Returns the smallest group of at least {@code minInputCount} runs whose sizes are similar. */
