@@ -102,6 +102,10 @@ final class Acquisition {
         if (!hasOffsets || follower.getPosition() < offsets.getResult().end() || !monitor.hasPassed(topicCheckTicket)) {
             return null;
         }
+        if (copy.getLastCommit() != null && !copy.open().prepareWriteBuffer()) {
+            host.scheduleStep(Backpressure.POLL_INTERVAL_MS);
+            return null;
+        }
         LOGGER.debug(
                 "Task {}: claimed and fenced in {} ms, verified after {} ms",
                 changelog.partition().partition(),

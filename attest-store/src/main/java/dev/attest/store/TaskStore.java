@@ -42,6 +42,12 @@ public interface TaskStore extends AutoCloseable {
     void requestCheckpoint();
 
     /**
+     * Returns whether {@link #openWriteBuffer} would return quickly. If not, a large rebuilt store is being verified in
+     * the background, which {@link #runMaintenance} advances.
+     */
+    boolean prepareWriteBuffer();
+
+    /**
      * Opens an empty write buffer on a complete store, verifies what a rebuild can verify, and invalidates any earlier
      * buffer. A definition that the state lacks is a new, empty store.
      *

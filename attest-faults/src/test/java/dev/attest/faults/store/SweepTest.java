@@ -141,6 +141,25 @@ class SweepTest {
         }
     }
 
+    @Test
+    void largeRebuildIsVerifiedInTheBackgroundOnce() {
+        try (StoreProcess source = new StoreProcess(new SimulatedDisk(2), 2)) {
+            loadKeys(source, List.of(TOTALS));
+        }
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            log.readFrom(0).forEach(process.store::apply);
+            assertThat(process.store.prepareWriteBuffer()).isFalse();
+            IntStream.range(0, 5).forEach(unused -> process.runMaintenance(5));
+            assertThat(process.store.prepareWriteBuffer()).isTrue();
+            process.drainBackgroundWork();
+        }
+        try (StoreProcess process = new StoreProcess(disk, 3)) {
+            long operationCount = process.fileSystem.getOperationCount();
+            process.store.openWriteBuffer(List.of(TOTALS));
+            assertThat(process.fileSystem.getOperationCount()).isEqualTo(operationCount);
+        }
+    }
+
     private WriteBuffer loadKeys(StoreProcess process, List<StoreDefinition> definitions) {
         WriteBuffer buffer = process.store.openWriteBuffer(definitions);
         IntStream.range(0, KEY_COUNT).forEach(index -> putKey(buffer, index));

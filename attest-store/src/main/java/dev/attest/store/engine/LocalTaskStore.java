@@ -14,6 +14,7 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.io.FileReference;
+import dev.attest.store.kv.KeyValueTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -108,6 +109,18 @@ final class LocalTaskStore implements TaskStore {
     @Override
     public void requestCheckpoint() {
         maintenance.policy.requestCheckpoint();
+    }
+
+    @Override
+    public boolean prepareWriteBuffer() {
+        requireUsable();
+        boolean mustWait = state.isComplete()
+                && state.getStores().stream()
+                        .anyMatch(store -> store.table() instanceof KeyValueTable table && table.isVerificationSlow());
+        if (mustWait) {
+            requestCheckpoint();
+        }
+        return !mustWait;
     }
 
     @Override

@@ -3,13 +3,10 @@ package dev.attest.store.engine;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteWriter;
-import dev.attest.store.io.FileReference;
 import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +18,7 @@ final class Maintenance {
     /** The stores as of the commit that the files hold. */
     private record Checkpoint(AppliedRange range, List<TaskState.Store> stores) {}
 
-    /** {@code inputFiles} are all files that the job can read. */
-    private record RunningJob(BackgroundJob job, List<TableJob> tableJobs, Set<FileReference> inputFiles) {}
+    private record RunningJob(BackgroundJob job, List<TableJob> tableJobs) {}
 
     private final SharedResources shared;
     private final TaskIdentity identity;
@@ -71,8 +67,7 @@ final class Maintenance {
             startMerge();
         }
         installJobs();
-        publisher.advance(file -> (flush != null && flush.inputFiles().contains(file))
-                || (merge != null && merge.inputFiles().contains(file)));
+        publisher.advance();
         scrubber.advance(nowMs, publisher.getLiveFiles());
         state.trimCaches();
     }
@@ -152,8 +147,7 @@ final class Maintenance {
     private RunningJob createJob(List<TableJob> tableJobs) {
         return new RunningJob(
                 new BackgroundJob(directory, random.nextLong(), context -> tableJobs.forEach(job -> job.run(context))),
-                tableJobs,
-                new HashSet<>(publisher.getLiveFiles().keySet()));
+                tableJobs);
     }
 
     private Checkpoint captureCheckpoint() {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,9 +66,9 @@ final class ManifestPublisher {
         openFiles.values().removeIf(file -> !namedFiles.contains(file.getReference()) && replacedFiles.add(file));
     }
 
-    /** Finishes and starts jobs. {@code isInUse} tells which files a flush or merge may still read. */
-    void advance(Predicate<FileReference> isInUse) {
-        while (job == null ? startJob(isInUse) : job.isDone()) {
+    /** Finishes and starts jobs.  */
+    void advance() {
+        while (job == null ? startJob() : job.isDone()) {
             if (job != null && job.isDone()) {
                 job.takeFiles();
                 job = null;
@@ -88,15 +87,11 @@ final class ManifestPublisher {
         });
     }
 
-    private boolean startJob(Predicate<FileReference> isInUse) {
-        List<BlockFile> unusedFiles = obsoleteFiles.isEmpty()
-                ? List.of()
-                : obsoleteFiles.stream()
-                        .filter(file -> !isInUse.test(file.getReference()))
-                        .toList();
+    private boolean startJob() {
         Manifest manifest = staged;
-        if (!unusedFiles.isEmpty()) {
-            onJobDone = () -> obsoleteFiles.removeAll(unusedFiles);
+        if (!obsoleteFiles.isEmpty()) {
+            List<BlockFile> unusedFiles = List.copyOf(obsoleteFiles);
+            onJobDone = obsoleteFiles::clear;
             job = new BackgroundJob(
                     directory,
                     0,

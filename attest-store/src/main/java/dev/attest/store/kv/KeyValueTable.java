@@ -67,6 +67,11 @@ public final class KeyValueTable implements Table {
         return SweepState.readFrom(section, sequence).getRebuildStart();
     }
 
+    /** Returns whether {@link #verifyRebuild} would delay the other tasks of this thread noticeably. */
+    public boolean isVerificationSlow() {
+        return !isVerified && state.content.byteCount > context.options().memtableBytes() / 4;
+    }
+
     /** Compares replayed entries with the committed digest, once. */
     public void verifyRebuild() {
         if (!isVerified) {

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The <em>flushed commit</em> is the last one applied before the {@link #prepareFlush} of the last installed flush.
  * The files and the manifest section always describe exactly that commit. The task store owns all files: it opens them,
- * and closes and deletes those that {@link #getFiles} stops listing once no manifest or job needs them.
+ * and closes and deletes those that {@link #getFiles} stops listing once no manifest names them.
  *
- * <p>At most one flush and one merge are in flight. Either can be prepared and installed while the other runs.
+ * <p>At most one flush and one merge are in flight. Either can be prepared and installed while the other runs, so a
+ * flush neither reads nor replaces a file.
  */
 public interface Table {
     /** Creates the tables of one kind. */
