@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the owners' record counts into task weights that change rarely. */
+/**
+ * Turns the owners' reports into task weights that change rarely. It measures the records that arrive, not those that
+ * are processed, which a stall, the catch-up after it and a saturated worker would all distort.
+ */
 final class LoadTracker {
-    /** Long enough that a broker outage and the catch-up after it stay within {@link #DEADBAND}. */
+    /** Long enough that a burst or an outage of a few seconds stays within {@link #DEADBAND}. */
     private static final double TIME_CONSTANT_MS = 60_000;
 
     /** A weight follows its measurement only when they differ by more than this fraction. */
@@ -22,10 +25,13 @@ final class LoadTracker {
     /** Every task counts this fraction of the mean rate extra, for its commits, memory and disk. */
     private static final double BASE_FRACTION = 0.25;
 
-    /** The time after which a reader has two samples of every running task. Balancing waits for it. */
+    /** The time after which a reader has measured every running task. Balancing waits for it. */
     static final long WARM_UP_MS = 3 * HeartbeatSender.DETAILS_INTERVAL_MS;
 
-    private record Sample(WorkerId worker, long uptimeMs, long processedCount) {}
+    private static final long MIN_SAMPLE_INTERVAL_MS = 1_000;
+
+    /** {@code isLagKnown} is false for an owner's first report, which can precede its first fetch. */
+    private record Sample(WorkerId worker, long uptimeMs, long arrivedCount, boolean isLagKnown) {}
 
     private final @Nullable Sample[] samples;
     private final double[] rates;
@@ -44,38 +50,45 @@ final class LoadTracker {
         Heartbeat.Details details = heartbeat.details();
         for (CopyReport copy : details == null ? List.<CopyReport>of() : details.copies()) {
             if (copy.phase() == PhaseName.RUNNING && copy.partition() < samples.length) {
-                addSample(
-                        copy.partition(), new Sample(heartbeat.worker(), heartbeat.uptimeMs(), copy.processedCount()));
+                addSample(copy, heartbeat);
             }
         }
     }
 
-    private void addSample(int partition, Sample sample) {
+    private void addSample(CopyReport copy, Heartbeat heartbeat) {
+        int partition = copy.partition();
         Sample previous = samples[partition];
-        samples[partition] = sample;
-        if (previous != null
-                && previous.worker().equals(sample.worker())
-                && previous.uptimeMs() < sample.uptimeMs()
-                && previous.processedCount() <= sample.processedCount()) {
-            double elapsedMs = (double) (sample.uptimeMs() - previous.uptimeMs());
-            double rate = 1000.0 * (sample.processedCount() - previous.processedCount()) / elapsedMs;
-            measuredMs[partition] = Math.min(measuredMs[partition] + elapsedMs, Math.max(TIME_CONSTANT_MS, elapsedMs));
-            rates[partition] += (rate - rates[partition]) * elapsedMs / measuredMs[partition];
+        boolean isSameOwner = previous != null && previous.worker().equals(heartbeat.worker());
+        Sample sample = new Sample(
+                heartbeat.worker(), heartbeat.uptimeMs(), copy.processedCount() + copy.inputLag(), isSameOwner);
+        if (previous == null || !isSameOwner) {
+            samples[partition] = sample;
+            return;
+        }
+        double elapsedMs = (double) (sample.uptimeMs() - previous.uptimeMs());
+        if (elapsedMs >= MIN_SAMPLE_INTERVAL_MS) {
+            samples[partition] = sample;
+            if (previous.isLagKnown()) {
+                double rate = 1000.0 * (sample.arrivedCount() - previous.arrivedCount()) / elapsedMs;
+                measuredMs[partition] =
+                        Math.min(measuredMs[partition] + elapsedMs, Math.max(TIME_CONSTANT_MS, elapsedMs));
+                rates[partition] += (rate - rates[partition]) * elapsedMs / measuredMs[partition];
+            }
         }
     }
 
     /** Recomputes the weights. A task that has not been measured yet keeps its own. */
     void updateWeights() {
         int[] partitions = IntStream.range(0, rates.length)
-                .filter(partition -> measuredMs[partition] >= HeartbeatSender.DETAILS_INTERVAL_MS)
+                .filter(partition -> measuredMs[partition] >= MIN_SAMPLE_INTERVAL_MS)
                 .toArray();
         double meanRate = Arrays.stream(partitions)
-                .mapToDouble(partition -> rates[partition])
+                .mapToDouble(partition -> Math.max(0, rates[partition]))
                 .average()
                 .orElse(0);
         double baseRate = Math.max(BASE_RATE, BASE_FRACTION * meanRate);
         for (int partition : partitions) {
-            double weight = (rates[partition] + baseRate) / (meanRate + baseRate);
+            double weight = (Math.max(0, rates[partition]) + baseRate) / (meanRate + baseRate);
             if (Math.abs(weight - weights[partition]) > DEADBAND * weights[partition]) {
                 weights[partition] = weight;
             }

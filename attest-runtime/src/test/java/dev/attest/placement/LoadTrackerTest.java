@@ -1,0 +1,48 @@
+package dev.attest.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.attest.control.WorkerId;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class LoadTrackerTest {
+    private static final WorkerId WORKER = new WorkerId(new UUID(1, 2), new UUID(3, 4));
+
+    private final LoadTracker tracker = new LoadTracker(2);
+
+    private static CopyReport createCopy(int partition, long processedCount, long inputLag) {
+        return new CopyReport(partition, PhaseName.RUNNING, 0, 0, inputLag, null, false, processedCount, 0);
+    }
+
+    private void report(long second, CopyReport... copies) {
+        tracker.onHeartbeat(new Heartbeat(
+                WORKER, second * 1_000, Heartbeat.State.ACTIVE, 0, new Heartbeat.Details("", "", 1, List.of(copies))));
+        tracker.updateWeights();
+    }
+
+    @Test
+    void weighsTasksByArrivalRateEvenIfOneFallsBehind() {
+        for (long second = 0; second <= 6; second += 2) {
+            report(second, createCopy(0, 1_000 * second, 8_000 * second), createCopy(1, 1_000 * second, 0));
+        }
+
+        assertThat(tracker.getWeight(0)).isCloseTo(1.64, within(0.01));
+        assertThat(tracker.getWeight(1)).isCloseTo(0.36, within(0.01));
+    }
+
+    @Test
+    void ignoresCatchUpAfterFailover() {
+        report(0, createCopy(0, 0, 0), createCopy(1, 0, 0));
+        for (long second = 2; second <= 20; second += 2) {
+            long lag = Math.max(0, 500_000 - 50_000 * second);
+            report(second, createCopy(0, 500_000 + 1_000 * second - lag, lag), createCopy(1, 1_000 * second, 0));
+
+            assertThat(tracker.getWeight(0)).isEqualTo(1);
+        }
+    }
+}
