@@ -146,6 +146,10 @@ class CommandLineIT {
         assertThat(runAttest("payments", SERVER_OPTION, stateOption, "--config=" + config)
                         .requireExitCode(2))
                 .contains("producer.acks");
+        Files.writeString(config, "memory.budget.bytes=8000000000");
+        assertThat(runAttest("payments", SERVER_OPTION, stateOption, "--config=" + config)
+                        .requireExitCode(2))
+                .contains("-Xmx");
         assertThat(runAttest("payments", SERVER_OPTION, stateOption, "--application-id=other", "--input=absent")
                         .requireExitCode(2))
                 .contains("absent");

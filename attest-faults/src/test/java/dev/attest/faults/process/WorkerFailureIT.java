@@ -97,10 +97,10 @@ class WorkerFailureIT {
     @Test
     void handsTasksOverOnSigterm() {
         try (PaymentsJob job = createJob("handover", 4)) {
-            // No failure verdict can move the tasks within this test.
-            job.setProperty("failure.timeout.ms", 20_000);
+            // A slow machine must not cause a failure verdict of its own.
+            job.setProperty("failure.timeout.ms", 8000);
             ChildProcess leaving = job.startWorker();
-            job.startWorker();
+            ChildProcess remaining = job.startWorker();
             job.startLoad(load -> load.setRate(2500));
             job.waitForRunningTasks(status -> status.workers().stream()
                             .filter(row -> row.runningCount() > 0)
@@ -111,6 +111,7 @@ class WorkerFailureIT {
                     status -> status.tasks().stream().allMatch(task -> "worker-1".equals(task.worker())));
             job.stopLoad();
             job.resendAndCheck();
+            assertThat(remaining.readLog()).contains("is down: it has exited").doesNotContain("no heartbeat");
             job.requireNoWipe();
         }
     }
