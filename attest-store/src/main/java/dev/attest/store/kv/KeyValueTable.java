@@ -209,24 +209,8 @@ public final class KeyValueTable implements Table {
 
     @Override
     public void exportSections(int targetBytes, Consumer<byte[]> sections) {
-        EntryCursor cursor = committed.openCursor(Bytes.EMPTY);
-        SweepState exported = new SweepState(new ContentSummary(), new RebuildStart(0, 0));
-        boolean hasEntry = cursor.advance();
-        long sectionIndex = 0;
-        do {
-            ByteWriter entries = new ByteWriter(256);
-            for (; hasEntry && entries.getLength() < targetBytes; hasEntry = cursor.advance()) {
-                if (cursor.getValue() != null) {
-                    Entries.writeEntry(entries, cursor.getKey(), cursor.getValue());
-                    exported.content.addEntry(cursor);
-                }
-            }
-            ByteWriter section = new ByteWriter(entries.getLength() + 64);
-            exported.writeTo(section, sectionIndex++);
-            section.writeSizedBytes(entries.toByteArray());
-            sections.accept(section.toByteArray());
-        } while (hasEntry);
-        exported.content.requireEqual(state.content, "the export of store '" + context.name() + "'");
+        SectionExporter.exportSections(committed.openCursor(Bytes.EMPTY), targetBytes, sections)
+                .requireEqual(state.content, "the export of store '" + context.name() + "'");
     }
 
     private void readManifest(ByteReader section, List<BlockFile> files) {
