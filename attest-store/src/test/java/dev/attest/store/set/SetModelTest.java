@@ -183,6 +183,10 @@ class SetModelTest {
         merge = null;
         sealed.clear();
         open.clear();
+        // A rebuild that starts too late loses the oldest live entries.
+        knownPairs.stream()
+                .filter(pair -> Math.abs(committed.getOrDefault(pair, -1L) - committedFloor) < 30)
+                .forEach(this::checkPair);
     }
 
     private Section getLastSection() {
