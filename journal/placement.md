@@ -23,7 +23,7 @@ The first rule got stuck because a worker with one leader never accepts a second
 
 - **Standbys at once.** A task without a copy first got its owner and its standby in the same plan. Both rebuilt, the standby sometimes won and took over: 2,183 owner changes for 2,048 tasks. A standby now starts when the owner runs: 2,048.
 - **Weights task by task.** A task's weight was published after 30 s of samples. On real processes the tasks crossed that line at different times, and one moved away and back within 530 ms. A new coordinator also balanced by count for 30 s. Now nothing is balanced during a coordinator's first 6 s of observation, and all weights start together.
-- **Processed records as load.** After a restart of three workers, 11 of 24 tasks moved while they caught up, since a backlog looks like load. The weight now follows processed records plus input lag, which is the arrival rate.
+- **Processed records as load.** After a restart of three workers, 11 of 24 tasks moved while they caught up, since a backlog looks like load. The weight now follows processed records plus input lag, which is the arrival rate: 5 moves in one rerun.
 - **No balancing while the log is slow.** With 100 workers on an overloaded machine, 17 had started early and held all 512 tasks. Their overload slowed the log, which suspended balancing for 26 s. Then 358 warm moves completed in one second, releases took longer than their 5 s timeout, and live sessions were fenced. Now only a leader change suspends balancing, 32 handovers run at once, and the release timeout is 20 s.
 - **A limit on successful selections bounds a plan.** Failed selections cost as much. With 1,000 workers one step of the coordinator took 799 ms of wall time on a busy machine, close to being declared dead by its deputies. Each stage now visits at most 64,000 workers from a varying start, and a move considers 8 receivers per leader: 277 ms of CPU time at worst, cold code included.
 
@@ -37,3 +37,7 @@ The first rule got stuck because a worker with one leader never accepts a second
 | 100 start first, then 900: at most 3 tasks each, all standbys caught up | 11.4 s after the last start |
 | The coordinator killed | 0.85 to 1.02 s |
 | Coordinator CPU | 0.08 to 0.15 cores |
+
+## 100 processes on one machine
+
+256 tasks, 3 brokers, 150 events/s, at a load average of up to 185 on 32 cores; a single run, without a check of the results. No live worker was declared dead or fenced. The coordinator used 0.10 cores and another worker 0.07. The last task ran again 1.5 s after killing a worker or the coordinator, and 2.7 s after the first of ten kills that took 0.8 s in all. At the start, half of the placements timed out twice on the overloaded brokers and were planned again.
