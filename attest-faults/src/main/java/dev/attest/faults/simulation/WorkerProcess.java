@@ -55,6 +55,7 @@ final class WorkerProcess {
         observer = new ProcessObserver(name, disk, environment);
         log = environment.cluster().connect();
         log.getConnection().setMaxLatencyMs(environment.scenario().maxLatencyMs());
+        log.setFailFastProbability(environment.scheduler().getRandom().nextDouble());
         log.setAppendListener(observer::onAppended);
         jobThread = addThread(environment.scenario().maxJobDelayMs(), this::runJob);
         addThread(

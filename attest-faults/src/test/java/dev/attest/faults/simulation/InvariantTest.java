@@ -14,11 +14,9 @@ import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -32,7 +30,7 @@ class InvariantTest {
     private final History history = new History(workload, 1);
 
     @Test
-    void diskScanFindsAnUncommittedIdAsTextAndAsPackedUuid() {
+    void diskScanFindsAnUncommittedId() {
         Invariant invariant = new DiskHoldsNoUncommittedId(history, workload, new Coverage());
         List<String> ids = Stream.generate(() -> new String(
                                 workload.createInput(0, Workload.START_TIME_MS).value(), UTF_8)
@@ -40,19 +38,10 @@ class InvariantTest {
                 .limit(50)
                 .toList();
         String text = ids.stream().filter(id -> !id.contains("-")).findFirst().orElseThrow();
-        UUID uuid = UUID.fromString(
-                ids.stream().filter(id -> id.contains("-")).findFirst().orElseThrow());
-        byte[] packed = ByteBuffer.allocate(20)
-                .put((byte) 1)
-                .putLong(uuid.getMostSignificantBits())
-                .putLong(uuid.getLeastSignificantBits())
-                .array();
-        for (byte[] content : List.of(text.getBytes(UTF_8), packed)) {
-            StateDisk disk = StateDisk.createEmpty(1);
-            disk.device().writeFile(StateDisk.DIRECTORY.resolve("0/unnamed.run"), content);
-            assertThatThrownBy(() -> invariant.check(new Event.Crashed("worker", disk, false)))
-                    .hasMessageContaining("unnamed.run holds");
-        }
+        StateDisk disk = StateDisk.createEmpty(1);
+        disk.device().writeFile(StateDisk.DIRECTORY.resolve("0/unnamed.run"), text.getBytes(UTF_8));
+        assertThatThrownBy(() -> invariant.check(new Event.Crashed("worker", disk, false)))
+                .hasMessageContaining("unnamed.run holds");
     }
 
     @Test

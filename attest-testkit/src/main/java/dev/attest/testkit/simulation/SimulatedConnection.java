@@ -20,6 +20,9 @@ public final class SimulatedConnection {
     private static final long MAX_LATE_ARRIVAL_MS = 20_000;
     private static final double LATE_ARRIVAL_PROBABILITY = 0.2;
 
+    /** The chance that a request in flight had not left the process when that ended. */
+    private static final double UNSENT_PROBABILITY = 0.5;
+
     /** The broker's side of a request. It can run several times for one call. */
     @FunctionalInterface
     interface Handler<T> {
@@ -140,6 +143,9 @@ public final class SimulatedConnection {
         }
 
         private void receiveRequest() {
+            if (isKilled && scheduler.drawChance(UNSENT_PROBABILITY)) {
+                return;
+            }
             Runnable reply = computeReply();
             if (result.isDone() || isKilled) {
                 return;

@@ -31,6 +31,7 @@ public final class SimulatedLog implements Log {
     private final Map<TopicPartition, List<Append>> queuedAppends = new HashMap<>();
     private final Set<Runnable> closeActions = new LinkedHashSet<>();
     private BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener = (record, offset) -> {};
+    private double failFastProbability;
 
     SimulatedLog(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -40,6 +41,11 @@ public final class SimulatedLog implements Log {
     /** Returns the controls for this process's network faults, pauses and end. */
     public SimulatedConnection getConnection() {
         return connection;
+    }
+
+    /** Sets the share of appends that fail at their first error, as after a reset connection or a moved leader. */
+    public void setFailFastProbability(double failFastProbability) {
+        this.failFastProbability = failFastProbability;
     }
 
     /** Sets the observer of each {@link #append} that is confirmed to this process, and of its offset. */
@@ -135,8 +141,9 @@ public final class SimulatedLog implements Log {
             }
             return offsets;
         });
+        long timeoutMs = cluster.getScheduler().drawChance(failFastProbability) ? 0 : DELIVERY_TIMEOUT_MS;
         connection
-                .call(new Route(Route.Kind.PRODUCE, partition), DELIVERY_TIMEOUT_MS, handler)
+                .call(new Route(Route.Kind.PRODUCE, partition), timeoutMs, handler)
                 .whenComplete((reply, failure) -> {
                     queuedAppends.remove(partition);
                     if (!queue.isEmpty()) {

@@ -11,7 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** After a crash, no file holds a payment ID that no commit covers, whether or not a manifest names the file. */
+/** After a crash, no file holds a traceable payment ID that no commit covers, whether or not a manifest names the file. */
 public final class DiskHoldsNoUncommittedId implements Invariant {
     private final History history;
     private final PaymentsWorkload workload;

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
@@ -105,11 +107,12 @@ public final class PaymentsWorkload implements Workload {
         if (!earlier.isEmpty() && scheduler.drawChance(0.3)) {
             Payment original = earlier.get(earlier.size() - 1 - (int) scheduler.drawLogUniform(earlier.size() - 1));
             merchant = scheduler.drawChance(0.9) ? original.merchant() : merchant;
-            id = original.id();
-        } else if (scheduler.drawChance(0.7)) {
-            id = TraceableIds.createUuid(++idCount);
+            boolean isCaseChanged = original.id().contains("-") && scheduler.drawChance(0.1);
+            id = isCaseChanged ? original.id().toUpperCase(Locale.ROOT) : original.id();
+        } else if (scheduler.drawChance(0.5)) {
+            id = new UUID(scheduler.getRandom().nextLong(), ++idCount).toString();
         } else {
-            id = TraceableIds.createText(++idCount, (int) scheduler.drawLogUniform(200));
+            id = TraceableIds.createId(++idCount, (int) scheduler.drawLogUniform(200));
         }
         long amountMinor = scheduler.drawChance(0.02)
                 ? scheduler.getRandom().nextLong()
