@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 /** A deployment under steady load, with every result checked and every wait recorded. */
 final class LoadedJob implements AutoCloseable {
     private static final long PROMPT_MS = 700;
-    private static final int PROMPT_CHECK_COUNT = 4;
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(400);
+    private static final int PROMPT_CHECK_COUNT = 3;
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(300);
     private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(10);
 
     final Deployment deployment;

@@ -173,7 +173,7 @@ public final class RecoveryCommand implements Callable<Integer> {
         for (int round = 0; round < (fault == Fault.SOAK ? 1 : injectionCount); round++) {
             Assignment assignment = job.waitUntilSettled(fault.layout.workerCount);
             // The random part varies the fault's position in the commit and heartbeat intervals.
-            Host.sleep(Duration.ofMillis(2000 + ThreadLocalRandom.current().nextInt(1000)));
+            Host.sleep(Duration.ofMillis(1500 + ThreadLocalRandom.current().nextInt(1000)));
             faultMs = new FaultInjector(
                             job,
                             assignment,

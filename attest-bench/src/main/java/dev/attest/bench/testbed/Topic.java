@@ -82,9 +82,14 @@ public record Topic(LocalCluster cluster, String name, int partitionCount) {
                 .sum();
     }
 
+    /**
+     * Keeps the last record before each offset. If all brokers are killed soon after a partition was emptied, its
+     * replicas can fall back to an older high watermark and lose a transaction marker.
+     */
     void deleteRecordsBefore(Map<TopicPartition, Long> offsets) {
         Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
-        offsets.forEach((partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
+        offsets.forEach(
+                (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(Math.max(0, offset - 1))));
         ClusterAdmin.getResult(cluster.getAdmin().deleteRecords(request).all());
     }
 }
