@@ -34,6 +34,7 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
                 && merchant.length <= Payments.MAX_ID_BYTES
                 && record.getValue() instanceof ParsedValue.Payment payment) {
             seenIds.prefetch(merchant, payment.id());
+            totals.prefetch(TotalKeys.encodeKey(merchant, payment.currency()));
         }
     }
 

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * while it is consumed. Byte arrays that are passed in must not be modified afterwards.
  */
 public interface KeyValueStore<K, V> extends ReadOnlyKeyValueStore<K, V> {
+    /** Announces a {@code get}, so that the lookups of many records overlap. It never changes an answer. */
+    void prefetch(K key);
+
     /** Sets the value of {@code key} and restarts its time to live. A null value deletes the key. */
     void put(K key, @Nullable V value);
 

@@ -60,6 +60,11 @@ final class PendingEntries implements KeyValueBuffer, RecordTransaction.Particip
     }
 
     @Override
+    public void prefetch(byte[] key) {
+        store.prefetch(key);
+    }
+
+    @Override
     public void put(byte[] key, byte[] value) {
         if (onlyKey == null && writes.isEmpty()) {
             transaction.enlist(this);

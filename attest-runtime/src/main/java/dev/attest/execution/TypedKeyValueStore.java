@@ -37,6 +37,11 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     }
 
     @Override
+    public final void prefetch(K key) {
+        entries.prefetch(keys.encode(key));
+    }
+
+    @Override
     public final void put(K key, @Nullable V value) {
         if (value == null) {
             delete(key);

@@ -49,6 +49,11 @@ final class UncommittedLayers implements KeyValueBuffer {
     }
 
     @Override
+    public void prefetch(byte[] key) {
+        committed.index.announceKey(Entries.hashKey(key));
+    }
+
+    @Override
     public void put(byte[] key, byte[] value) {
         writeValue(key, value, value.length);
     }
