@@ -24,7 +24,10 @@ public interface Log extends AutoCloseable {
     /** Initialises the session's transactional ID, which was never used before, exactly once. */
     CompletableFuture<TransactionWriter> openWriter(UUID sessionId);
 
-    /** Completes once the session can never commit again and its open transaction, if any, is decided. */
+    /**
+     * Completes once the session can never commit again and its open transaction, if any, is decided. The markers can
+     * reach the partitions later: only a reader past a barrier has seen the outcome.
+     */
     CompletableFuture<Void> fence(UUID sessionId);
 
     /** Returns the log start offset and the high watermark. Concurrent calls are batched. */

@@ -86,12 +86,14 @@ class SkippedMarkerIT {
         List<CompletableFuture<Void>> fences = List.of(log.fence(committed.sessionId), log.fence(fenced.sessionId));
         fixture.waitUntil(() -> getState(timedOut.getTransactionalId()) != TransactionState.ONGOING);
         if (skipsMarkers) {
-            fences.forEach(fixture::waitFor);
+            fixture.waitUntil(() -> Stream.of(committed, fenced, timedOut)
+                    .allMatch(commit -> getState(commit.getTransactionalId()) == TransactionState.COMPLETE_ABORT));
             fixture.waitUntil(() -> getState("plain") == TransactionState.COMPLETE_COMMIT);
         }
 
         FAILING.forEach(id -> cluster.getBrokers().get(id).start());
         cluster.waitForBrokers();
+        fences.forEach(fence -> fixture.waitUntil(fence::isDone));
         continued.waitUntilPaused();
         sendTransaction(plain, "2");
         getResult(admin.fenceProducers(List.of("plain")).all());

@@ -51,7 +51,7 @@ final class ClientSettings {
         int maxWaitMs = switch (purpose) {
             case INPUT -> 25;
             case CHANGELOG -> 50;
-            case CONTROL -> 100;
+            case CONTROL -> 300;
         };
         Map<String, Object> required = new HashMap<>(Map.of(
                 "isolation.level", "read_committed",

@@ -39,6 +39,7 @@ public final class KafkaLog implements Log {
     private final Admin failoverAdmin;
 
     private final Admin backgroundAdmin;
+    private final SessionFencer fencer;
     private final OffsetLookup offsetLookup;
     private final OffsetPublisher offsetPublisher;
     private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
@@ -59,6 +60,8 @@ public final class KafkaLog implements Log {
         } catch (KafkaException e) {
             throw new ConfigurationException("Cannot create a Kafka client: " + Futures.describe(e), e);
         }
+        fencer = new SessionFencer(failoverAdmin, settings.createAdminSettings("fence"));
+        children.add(fencer);
         offsetLookup = new OffsetLookup(failoverAdmin);
         offsetPublisher = new OffsetPublisher(backgroundAdmin, topics.applicationId());
     }
@@ -126,15 +129,8 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
-        String transactionalId = topics.getTransactionalId(sessionId);
-        MarkerGuard guard = markerGuard;
         return Futures.translate(
-                "fence session " + sessionId,
-                () -> guard != null
-                        ? guard.fence(transactionalId)
-                        : Futures.adapt(failoverAdmin
-                                .fenceProducers(List.of(transactionalId))
-                                .all()));
+                "fence session " + sessionId, () -> fencer.fence(topics.getTransactionalId(sessionId)));
     }
 
     @Override

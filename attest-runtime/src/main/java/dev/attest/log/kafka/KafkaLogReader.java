@@ -30,7 +30,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread that moves batches from a consumer without a group into {@link FetchQueues}. */
@@ -54,6 +53,8 @@ final class KafkaLogReader implements LogReader, Client {
     private volatile boolean isClosed;
 
     // Only the fetch thread uses the fields below.
+    private final BoundedDeserializer keys = new BoundedDeserializer();
+    private final BoundedDeserializer values = new BoundedDeserializer();
     private final Map<TopicPartition, QueueCursor> assigned = new HashMap<>();
 
     /** The time of assignment of each cursor without an end offset, oldest first. */
@@ -94,7 +95,7 @@ final class KafkaLogReader implements LogReader, Client {
     private void runFetchLoop(Map<String, Object> settings) {
         KafkaConsumer<byte[], byte[]> consumer = null;
         try {
-            consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+            consumer = new KafkaConsumer<>(settings, keys, values);
             activeConsumer = consumer;
             while (!isClosed) {
                 boolean hasCapacity = queues.hasCapacity();
@@ -158,6 +159,8 @@ final class KafkaLogReader implements LogReader, Client {
     }
 
     private void fetchBatches(KafkaConsumer<byte[], byte[]> consumer) {
+        keys.startPoll();
+        values.startPoll();
         try {
             ConsumerRecords<byte[], byte[]> records =
                     consumer.poll(awaitingEndOffset.isEmpty() ? LONG_POLL : SHORT_POLL);

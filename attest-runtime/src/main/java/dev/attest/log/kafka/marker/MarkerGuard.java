@@ -5,11 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,7 +26,7 @@ import org.apache.kafka.common.errors.RetriableException;
  * <ol>
  *   <li>A session begins a transaction only after the markers of its previous one are replicated ({@link
  *       #waitForMarkers}). No marker ever covers two transactions.
- *   <li>A fence aborts instead of initialising the ID again ({@link AbortingFencer}), so the coordinator keeps the
+ *   <li>A fence aborts instead of initialising the ID again ({@code SessionFencer}), so the coordinator keeps the
  *       outcome of the session's last transaction ({@link TransactionOutcome}).
  *   <li>Any worker writes a missing marker with that outcome ({@link MarkerRepair}).
  * </ol>
@@ -44,8 +40,7 @@ public final class MarkerGuard implements AutoCloseable {
     private static final long MAX_POLL_INTERVAL_MS = 100;
 
     private final Admin admin;
-    private final AbortingFencer fencer;
-    private final ExecutorService executor;
+    private final Thread repairThread;
 
     /**
      * Starts to repair {@code partitions} in the background.
@@ -59,23 +54,9 @@ public final class MarkerGuard implements AutoCloseable {
             Predicate<String> isSession,
             ThreadFactory threads) {
         this.admin = admin;
-        AdminClientConfig config = new AdminClientConfig(adminSettings);
-        fencer = new AbortingFencer(admin, config);
-        executor = Executors.newCachedThreadPool(threads);
-        executor.execute(new MarkerRepair(admin, config, partitions, isSession));
-    }
-
-    /** Completes once the session can never commit again and the coordinator has decided its last transaction. */
-    public CompletableFuture<Void> fence(String transactionalId) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    try {
-                        fencer.fence(transactionalId);
-                    } catch (ExecutionException | InterruptedException e) {
-                        throw new CompletionException(e);
-                    }
-                },
-                executor);
+        repairThread =
+                threads.newThread(new MarkerRepair(admin, new AdminClientConfig(adminSettings), partitions, isSession));
+        repairThread.start();
     }
 
     /**
@@ -108,6 +89,6 @@ public final class MarkerGuard implements AutoCloseable {
 
     @Override
     public void close() {
-        executor.shutdownNow();
+        repairThread.interrupt();
     }
 }
