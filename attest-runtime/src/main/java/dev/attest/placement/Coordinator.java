@@ -127,7 +127,9 @@ final class Coordinator {
         List<Peer> livePeers = detector.listLivePeers();
         long recentMs = nowMs - context.settings().progressTimeoutMs();
         boolean hasBrokerFailed = leaders.hasLeaderlessPartition() || leaders.getLastChangeMs() > recentMs;
-        stalls.update(livePeers, hasBrokerFailed || detector.getLastOutageMs() > recentMs, nowMs);
+        // A worker that began to read heartbeats during an outage does not know of it, but hears of its stalls.
+        boolean mayFollowOutage = detector.getLastOutageMs() > recentMs || detector.getObservedMs() < nowMs - recentMs;
+        stalls.update(livePeers, hasBrokerFailed || mayFollowOutage, nowMs);
         List<Member> members = detector.getPeers().stream()
                 .filter(peer -> !peer.isDead || namedPeers.contains(peer))
                 .map(peer -> createMember(peer, nowMs))
