@@ -6,6 +6,7 @@ import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -81,8 +82,7 @@ enum LogDamage {
                         .createTopic(topics.getChangelog(), scenario.taskCount(), scenario.maxRecordBytes());
             case RECREATED_CONTROL_TOPIC ->
                 environment.cluster().createTopic(topics.getControl().topic(), 1, 1 << 20);
-            case RECREATED_INPUT ->
-                environment.cluster().createTopic(inputTopic, scenario.taskCount(), scenario.maxRecordBytes());
+            case RECREATED_INPUT -> recreateInput(environment, inputTopic);
             case ADDED_INPUT_PARTITION -> environment.cluster().addPartition(inputTopic);
         }
         return switch (this) {
@@ -94,6 +94,24 @@ enum LogDamage {
                     TRIMMED_INPUT -> List.of(partition);
             default -> IntStream.range(0, scenario.taskCount()).boxed().toList();
         };
+    }
+
+    /** Refills each partition with aborted records, so that the old positions are in range and only the ID differs. */
+    private static void recreateInput(Environment environment, String topic) {
+        List<Long> endOffsets = IntStream.range(0, environment.scenario().taskCount())
+                .mapToObj(partition ->
+                        environment.getPartition(topic, partition).getOffsets().end())
+                .toList();
+        environment
+                .cluster()
+                .createTopic(topic, endOffsets.size(), environment.scenario().maxRecordBytes());
+        SimulatedTransaction transaction = environment.cluster().beginTransaction();
+        for (int partition = 0; partition < endOffsets.size(); partition++) {
+            for (long offset = 0; offset < endOffsets.get(partition); offset++) {
+                transaction.append(new ProducerRecord<>(topic, partition, null, null));
+            }
+        }
+        transaction.abort();
     }
 
     /** Appends another child of the parent of {@code last}, as an owner that had not seen {@code last} would. */
