@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects rows in one batch per partition, and sends the batches to the import topic. */
 final class BatchSender implements RowDecoder.Router {
-    private static final int MAX_BATCH_BYTES = 64 << 10;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MIN_BATCH_BYTES = 4 << 10;
-    private static final int BUFFER_BYTES = 32 << 20;
+    /** With thousands of partitions, small batches make the request rate the limit of an import. */
+private static final long BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
@@ -33,7 +34,7 @@ final class BatchSender implements RowDecoder.Router {
         this.partitioner = partitioner;
         this.partitionerMismatch = partitionerMismatch;
         batches = new ImportBatch[partitionCount];
-        batchBytes = Math.max(MIN_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, BUFFER_BYTES / partitionCount));
+        batchBytes = (int) Math.max(MIN_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, BUFFER_BYTES / partitionCount));
     }
 
     @Override
