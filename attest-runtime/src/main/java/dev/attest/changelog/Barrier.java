@@ -8,10 +8,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * A changelog record outside any transaction. A {@code read_committed} reader that reaches it has seen every earlier
- * transaction that committed. Its key is {@code barrier}; its value is a format version byte and a 16-byte nonce.
- * Parts of commit records have no key.
+ * transaction that committed. Its key is {@code barrier}; its value is a format version byte, a 16-byte nonce and the
+ * offset of its writer's claim, so that the changelog alone shows which commits it excludes. Parts of commit records
+ * have no key.
  */
-public record Barrier(UUID nonce) {
+public record Barrier(UUID nonce, long claimOffset) {
     private static final int FORMAT_VERSION = 1;
 
     public byte[] encodeKey() {
@@ -19,7 +20,7 @@ public record Barrier(UUID nonce) {
     }
 
     public byte[] encodeValue() {
-        return new WireWriter(FORMAT_VERSION).writeUuid(nonce).toByteArray();
+        return new WireWriter(FORMAT_VERSION).writeUuid(nonce).writeLong(claimOffset).toByteArray();
     }
 
     boolean matches(ConsumerRecord<byte[], byte[]> record) {

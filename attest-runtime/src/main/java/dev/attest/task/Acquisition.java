@@ -116,7 +116,7 @@ final class Acquisition {
     }
 
     private void appendBarrier() {
-        Barrier barrier = new Barrier(host.createId());
+        Barrier barrier = new Barrier(host.createId(), lease.getClaimOffset());
         copy.open();
         commitBeforeBarrier = copy.getLastCommit();
         follower.expectBarrier(barrier);

@@ -47,7 +47,7 @@ final class OperatorSession implements AutoCloseable {
             throw new IllegalStateException(
                     "could not claim task " + partition + ", which must stay halted; run the command again");
         }
-        Barrier barrier = new Barrier(UUID.randomUUID());
+        Barrier barrier = new Barrier(UUID.randomUUID(), lease.getClaimOffset());
         long barrierOffset = writingLog
                 .append(changelog, barrier.encodeKey(), barrier.encodeValue())
                 .join();
