@@ -24,6 +24,7 @@ final class FailureDetector {
     private static final long RESTART_AGE_MS = 10_000;
 
     private static final long DEAD_RETENTION_MS = 120_000;
+    private static final long REVIVAL_RETENTION_MS = 3_600_000;
 
     /** The most that a worker's timeout is extended after an outage, in timeouts. */
     private static final int MAX_RECONNECT_ALLOWANCE = 3;
@@ -108,6 +109,9 @@ final class FailureDetector {
             if (previous == null) {
                 peer.startMs = nowMs - heartbeat.uptimeMs();
                 onNewPeer(peer, nowMs);
+            } else {
+                peer.revivalCount = nowMs - peer.revivalMs < REVIVAL_RETENTION_MS ? peer.revivalCount + 1 : 1;
+                peer.revivalMs = nowMs;
             }
         }
         if (peer.id.equals(self)) {

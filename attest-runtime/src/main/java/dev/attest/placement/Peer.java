@@ -33,6 +33,11 @@ final class Peer {
     boolean isDead;
     long deathMs;
 
+    /** How often it has sent a heartbeat after being declared dead, and when it last did. */
+    int revivalCount;
+
+    long revivalMs;
+
     /** Whether a new worker without state has joined in its stead. */
     boolean isReplaced;
 

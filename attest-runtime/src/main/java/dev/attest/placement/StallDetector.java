@@ -73,17 +73,21 @@ final class StallDetector {
         }
     }
 
-    /** Returns STALLED, QUARANTINED or AVAILABLE. */
+    /**
+     * Returns STALLED, QUARANTINED or AVAILABLE. A process that keeps pausing past the failure timeout is quarantined
+     * too, because tasks that return to it would stall again at each pause.
+     */
     Member.Status getStatus(Peer peer, long nowMs) {
         Eviction eviction = evictions.get(peer.id);
-        if (eviction == null) {
-            return Member.Status.AVAILABLE;
-        }
-        if (eviction.isStalled) {
+        if (eviction != null && eviction.isStalled) {
             return Member.Status.STALLED;
         }
-        long quarantineMs =
-                (QUARANTINE_FACTOR * timeoutMs) << Math.min(eviction.count - 1, MAX_QUARANTINE_DOUBLING_COUNT);
-        return nowMs - eviction.stalledMs < quarantineMs ? Member.Status.QUARANTINED : Member.Status.AVAILABLE;
+        boolean isQuarantined = (eviction != null && nowMs - eviction.stalledMs < getQuarantineMs(eviction.count))
+                || (peer.revivalCount > 1 && nowMs - peer.revivalMs < getQuarantineMs(peer.revivalCount - 1));
+        return isQuarantined ? Member.Status.QUARANTINED : Member.Status.AVAILABLE;
+    }
+
+    private long getQuarantineMs(int incidentCount) {
+        return (QUARANTINE_FACTOR * timeoutMs) << Math.min(incidentCount - 1, MAX_QUARANTINE_DOUBLING_COUNT);
     }
 }

@@ -9,6 +9,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that must move no task, or must stop moving tasks. */
 class StabilityTest {
@@ -120,6 +121,26 @@ class StabilityTest {
                         .isTrue();
             }
         }
+    }
+
+    /** The new worker is paused for {@code pauseMs} at a time: below and above the failure timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_500, 4_000})
+    void scaleOutWithAVerySlowWorkerSettles(int pauseMs) {
+        ModelApplication application = ModelApplication.start(1, 24, 4, 1);
+        ModelWorker slowWorker = application.startWorker();
+        application.startWorker();
+        for (int period = 0; period < 2; period++) {
+            application.resetCounters();
+            for (int elapsedMs = 0; elapsedMs < 150_000; elapsedMs += pauseMs + 2_000) {
+                slowWorker.setPaused(true);
+                application.scheduler.runFor(pauseMs);
+                slowWorker.setPaused(false);
+                application.scheduler.runFor(2_000);
+            }
+        }
+        assertThat(application.ownerChangeCount).isZero();
+        assertThat(application.isRunning()).isTrue();
     }
 
     @Test

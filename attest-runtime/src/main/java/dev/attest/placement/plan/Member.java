@@ -15,7 +15,7 @@ public record Member(WorkerId id, Status status, String zone, int threadCount, M
         /** Has neither sent its copies nor timed out. Its tasks stay where they are. */
         PENDING,
         AVAILABLE,
-        /** Has recovered from a stall. It takes over from failed workers, but is no target for balancing. */
+        /** Has recovered from a stall or from repeated pauses. It takes over from failed workers, but is no target for balancing. */
         QUARANTINED,
         /** Shuts down once its tasks are handed over. */
         LEAVING,
