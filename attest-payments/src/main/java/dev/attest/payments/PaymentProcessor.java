@@ -10,6 +10,7 @@ import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
 import java.util.List;
 import java.util.Objects;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +44,11 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         byte[] result = computeResult(record.getKey(), record.getValue(), record.getOffset());
         try {
             results.emit(record.getKey(), result);
-        } catch (RecordTooLargeException e) {
-            // Huge headers or a huge, invalid key must not block the partition. The result's offset locates them.
+        } catch (RecordTooLargeException | InvalidRecordException e) {
+            // Huge headers, a huge key, or a null key on a compacted topic must not block the partition.
             byte[] key = record.getKey();
             boolean isKeyKept = key != null && key.length <= Payments.MAX_ID_BYTES;
-            results.emit(isKeyKept ? key : null, result, record.getTimestampMs(), List.of());
+            results.emit(isKeyKept ? key : new byte[0], result, record.getTimestampMs(), List.of());
         }
     }
 

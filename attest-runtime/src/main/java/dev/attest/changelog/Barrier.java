@@ -20,7 +20,10 @@ public record Barrier(UUID nonce, long claimOffset) {
     }
 
     public byte[] encodeValue() {
-        return new WireWriter(FORMAT_VERSION).writeUuid(nonce).writeLong(claimOffset).toByteArray();
+        return new WireWriter(FORMAT_VERSION)
+                .writeUuid(nonce)
+                .writeLong(claimOffset)
+                .toByteArray();
     }
 
     boolean matches(ConsumerRecord<byte[], byte[]> record) {

@@ -3,24 +3,30 @@ package dev.attest.execution;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogDescription;
 import dev.attest.program.ExecutionContext;
+import dev.attest.runtime.Clock;
 import java.util.Objects;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** One output topic as one task sees it: the partition of each record, and the size limit. */
+/**
+ * One output topic as one task sees it: the partition of each record, and what the broker would refuse. A refusal by
+ * the broker would fail the transaction of every task of the session, at each attempt.
+ */
 final class Destination {
     private final String topic;
     private final int partitionCount;
-    private final int maxRecordBytes;
+    private final LogDescription.Topic description;
+    private final Clock clock;
     private final int taskPartition;
     private final boolean isPartitionKept;
 
     Destination(String topic, Partitioning partitioning, ExecutionContext context, int taskCount) {
-        LogDescription.Topic description = describeTopic(context, topic);
+        description = describeTopic(context, topic);
         this.topic = topic;
         partitionCount = description.getPartitionCount();
-        maxRecordBytes = description.maxRecordBytes();
+        clock = context.clock();
         taskPartition = context.partition() % partitionCount;
         isPartitionKept = partitioning == Partitioning.SAME_AS_INPUT && partitionCount == taskCount;
     }
@@ -41,10 +47,23 @@ final class Destination {
         return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
     }
 
-    void checkSize(long recordBytes) {
-        if (recordBytes > maxRecordBytes) {
+    void checkRecord(byte @Nullable [] key, long recordBytes) {
+        if (recordBytes > description.maxRecordBytes()) {
             throw new RecordTooLargeException("a record for topic " + topic + " has " + recordBytes
-                    + " bytes of key, value and headers; the limit is " + maxRecordBytes);
+                    + " bytes of key, value and headers; the limit is " + description.maxRecordBytes());
+        }
+        if (key == null && description.requiresKey()) {
+            throw new InvalidRecordException(
+                    "a record for topic " + topic + " needs a key, because the topic is compacted");
+        }
+    }
+
+    void checkTimestamp(long timestampMs) {
+        long leadMs = timestampMs - clock.getEpochMs();
+        if (leadMs > description.maxTimestampLeadMs()) {
+            throw new InvalidRecordException(
+                    "a record for topic " + topic + " has timestamp " + timestampMs + ", which is " + leadMs
+                            + " ms ahead; message.timestamp.after.max.ms is " + description.maxTimestampLeadMs());
         }
     }
 }

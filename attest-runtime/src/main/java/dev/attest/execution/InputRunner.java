@@ -7,6 +7,7 @@ import dev.attest.api.Processor;
 import dev.attest.program.ProcessingException;
 import java.util.ArrayDeque;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
@@ -116,11 +117,12 @@ final class InputRunner<K, V> {
     private void rejectRecord(ConsumerRecord<byte[], byte[]> source, Throwable cause) {
         Throwable haltCause = cause;
         if (deadLetters != null) {
+            scope.getOutputs().setDefaults(source.timestamp(), source.headers());
             scope.getTransaction().begin();
             try {
                 deadLetters.addRecord(source, cause);
                 return;
-            } catch (RecordTooLargeException e) {
+            } catch (RecordTooLargeException | InvalidRecordException e) {
                 scope.getTransaction().abort(e);
                 e.addSuppressed(cause);
                 haltCause = e;

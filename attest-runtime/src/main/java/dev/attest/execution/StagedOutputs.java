@@ -64,7 +64,11 @@ final class StagedOutputs implements RecordTransaction.Participant {
         for (Header header : headerArray) {
             recordBytes += HEADER_OVERHEAD_BYTES + Utils.utf8Length(header.key()) + getLength(header.value());
         }
-        destination.checkSize(recordBytes);
+        destination.checkRecord(key, recordBytes);
+        // An output topic accepts every timestamp that the inputs do, which a worker checks at start.
+        if (timestampMs > defaultTimestampMs) {
+            destination.checkTimestamp(timestampMs);
+        }
         if (!records.hasUnmarkedRecords()) {
             transaction.enlist(this);
         }

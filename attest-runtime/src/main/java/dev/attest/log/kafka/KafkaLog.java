@@ -247,7 +247,11 @@ public final class KafkaLog implements Log {
                                             ? -1
                                             : partition.leader().id())
                                     .toList(),
-                            settings.computeMaxRecordBytes(recordMaxMessageBytes(state))));
+                            settings.computeMaxRecordBytes(recordMaxMessageBytes(state)),
+                            state.getSetting("cleanup.policy").contains("compact"),
+                            state.usesAppendTime()
+                                    ? Long.MAX_VALUE
+                                    : state.getNumber("message.timestamp.after.max.ms")));
         });
         return new LogDescription(clusterId, described);
     }

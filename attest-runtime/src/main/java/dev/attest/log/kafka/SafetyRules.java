@@ -107,7 +107,7 @@ final class SafetyRules {
 
     /** Results carry their input's timestamp, and can be written any time after the input. */
     private static void checkTimestamps(List<TopicState> sources, TopicState output, List<String> violations) {
-        if (usesAppendTime(output)) {
+        if (output.usesAppendTime()) {
             return;
         }
         requireSetting(
@@ -118,7 +118,7 @@ final class SafetyRules {
                 violations);
         String key = "message.timestamp.after.max.ms";
         for (TopicState source : sources) {
-            if (!usesAppendTime(source) && output.getNumber(key) < source.getNumber(key)) {
+            if (!source.usesAppendTime() && output.getNumber(key) < source.getNumber(key)) {
                 violations.add(describeSetting(
                         output,
                         key,
@@ -126,10 +126,6 @@ final class SafetyRules {
                         "it would reject timestamps that input topic " + source.getName() + " accepts"));
             }
         }
-    }
-
-    private static boolean usesAppendTime(TopicState topic) {
-        return topic.getSetting("message.timestamp.type").equals("LogAppendTime");
     }
 
     private static boolean spansRacks(TopicState topic) {

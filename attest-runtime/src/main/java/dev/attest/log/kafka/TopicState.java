@@ -22,6 +22,10 @@ record TopicState(TopicDescription description, Map<String, String> settings) {
                 .orElse(0);
     }
 
+    boolean usesAppendTime() {
+        return getSetting("message.timestamp.type").equals("LogAppendTime");
+    }
+
     String getSetting(String key) {
         return Objects.requireNonNull(
                 settings.get(key), () -> "The broker reports no " + key + " for topic " + getName());
