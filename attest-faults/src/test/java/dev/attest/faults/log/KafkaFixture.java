@@ -22,7 +22,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** A new application on a running cluster. */
-final class KafkaFixture extends LogFixture {
+public final class KafkaFixture extends LogFixture {
     private static final AtomicInteger APPLICATION_COUNT = new AtomicInteger();
 
     final Map<String, Object> settings = new HashMap<>();
@@ -43,7 +43,7 @@ final class KafkaFixture extends LogFixture {
     }
 
     /** Returns options for Kafka 4.4 brokers, which skip the transaction marker of a leaderless partition. */
-    static BrokerOptions createLatestBrokerOptions() {
+    public static BrokerOptions createLatestBrokerOptions() {
         Path libraries = Installation.getBrokerLibraryDirectory()
                 .resolve("../../latest/target/lib")
                 .normalize();

@@ -93,17 +93,12 @@ public final class PaymentsJob implements AutoCloseable {
         settings.put(name, value.toString());
     }
 
-    /** Starts the worker named {@code worker-<index>}, where the index counts from 0. */
+    public static String getWorkerName(int workerIndex) {
+        return "worker-" + workerIndex;
+    }
+
+    /** Starts the next worker with {@code attest payments}. Worker indexes count from 0. */
     public ChildProcess startWorker(String... extraArguments) {
-        String name = "worker-" + workers.size();
-        Path configFile = directory.resolve(applicationId + "-" + name + ".properties");
-        try {
-            Files.write(
-                    configFile,
-                    settings.entrySet().stream().map(Object::toString).toList());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
         List<String> command = new ArrayList<>(List.of(
                 Installation.getLauncher().toString(),
                 "payments",
@@ -113,11 +108,52 @@ public final class PaymentsJob implements AutoCloseable {
                 "--output=" + getOutputTopic(),
                 "--window=" + window.toSeconds() + "s",
                 "--state-directory=" + getStateDirectory(workers.size()),
-                "--name=" + name,
-                "--config=" + configFile));
+                "--name=" + getWorkerName(workers.size()),
+                "--config=" + writeConfigFile(Map.of())));
         command.addAll(List.of(extraArguments));
-        workers.add(cluster.startProcess(
-                applicationId + "-" + name, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1")));
+        return startProcess(command);
+    }
+
+    /** Starts the next worker as {@code mainClass <configuration file> <input> <output> <window>}. */
+    public ChildProcess startLibraryWorker(Class<?> mainClass) {
+        Path configFile = writeConfigFile(Map.of(
+                "bootstrap.servers", cluster.getBootstrapServers(),
+                "application.id", applicationId,
+                "state.dir", getStateDirectory(workers.size()).toString(),
+                "worker.name", getWorkerName(workers.size())));
+        return startProcess(List.of(
+                ChildProcess.getJavaExecutable(),
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName(),
+                configFile.toString(),
+                getInputTopic(),
+                getOutputTopic(),
+                window.toString()));
+    }
+
+    /** The client IDs of a worker begin with its name. */
+    private Path writeConfigFile(Map<String, String> extraSettings) {
+        String name = getWorkerName(workers.size());
+        Map<String, String> merged = new TreeMap<>(settings);
+        merged.putAll(extraSettings);
+        merged.put("client.id", name);
+        try {
+            return Files.write(
+                    directory.resolve(applicationId + "-" + name + ".properties"),
+                    merged.entrySet().stream().map(Object::toString).toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ChildProcess startProcess(List<String> command) {
+        String logName = applicationId + "-" + getWorkerName(workers.size());
+        workers.add(cluster.startProcess(logName, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1")));
         return workers.get(workers.size() - 1);
     }
 

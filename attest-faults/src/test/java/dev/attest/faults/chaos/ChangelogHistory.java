@@ -1,0 +1,93 @@
+package dev.attest.faults.chaos;
+
+import dev.attest.control.WireReader;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitRecordDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** The barriers and the committed commit records of one task's changelog, from its start. */
+record ChangelogHistory(int partition, List<Entry> entries) {
+    /** A commit record, or a barrier if {@code commit} is null. Both name the offset of their claim. */
+    record Entry(long offset, long claimOffset, CommitHeader commit) {}
+
+    /** Returns one history for each partition among {@code records}. */
+    static List<ChangelogHistory> decodeRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+        Map<Integer, ChangelogHistory> histories = new TreeMap<>();
+        Map<Integer, CommitRecordDecoder> decoders = new TreeMap<>();
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            List<Entry> entries = histories
+                    .computeIfAbsent(record.partition(), index -> new ChangelogHistory(index, new ArrayList<>()))
+                    .entries();
+            if (record.key() != null) {
+                WireReader barrier = new WireReader("barrier", record.value(), 1);
+                barrier.readUuid();
+                entries.add(new Entry(record.offset(), barrier.readLong(), null));
+                continue;
+            }
+            CommitRecordDecoder.Decoded decoded = decoders.computeIfAbsent(
+                            record.partition(), unused -> new CommitRecordDecoder())
+                    .addPart(record.offset(), record.value());
+            if (decoded != null) {
+                CommitHeader commit = decoded.record().getHeader();
+                entries.add(new Entry(decoded.offset(), commit.claimOffset(), commit));
+            }
+        }
+        return List.copyOf(histories.values());
+    }
+
+    /**
+     * Returns a message for each breach of promise 3 (a commit after a later claim's barrier) or promise 4 (a commit
+     * before its own claim's barrier, or on another state than that of the last commit).
+     */
+    List<String> findViolations() {
+        List<String> violations = new ArrayList<>();
+        // A barrier that the network delayed can follow that of a later claim.
+        long latestClaimOffset = -1;
+        CommitHeader parent = null;
+        for (Entry entry : entries) {
+            CommitHeader commit = entry.commit();
+            if (commit == null) {
+                latestClaimOffset = Math.max(latestClaimOffset, entry.claimOffset());
+                continue;
+            }
+            String location = "task " + partition + ", offset " + entry.offset() + ": claim " + entry.claimOffset();
+            if (entry.claimOffset() < latestClaimOffset) {
+                violations.add(location + " committed after the barrier of claim " + latestClaimOffset);
+            } else if (entry.claimOffset() > latestClaimOffset) {
+                violations.add(location + " committed before its barrier");
+            }
+            if (commit.sequence() != (parent == null ? 1 : parent.sequence() + 1)
+                    || (parent != null && !commit.parentHash().equals(parent.hash()))) {
+                violations.add(location + " did not resume from the last commit");
+            }
+            parent = commit;
+        }
+        return violations;
+    }
+
+    /** Returns the committed position in {@code inputTopic}. The task has a commit. */
+    long findLastInputOffset(String inputTopic) {
+        List<Entry> commits =
+                entries.stream().filter(entry -> entry.commit() != null).toList();
+        return commits.get(commits.size() - 1)
+                .commit()
+                .progress()
+                .positions()
+                .get(inputTopic)
+                .offset();
+    }
+
+    /** Returns how often one claim's commits are followed by another's. */
+    long countTakeovers() {
+        return entries.stream()
+                .filter(entry -> entry.commit() != null)
+                .map(Entry::claimOffset)
+                .distinct()
+                .skip(1)
+                .count();
+    }
+}

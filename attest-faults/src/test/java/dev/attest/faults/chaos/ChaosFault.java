@@ -1,0 +1,44 @@
+package dev.attest.faults.chaos;
+
+/** The faults of {@link ChaosIT}. None damages the log or a file that a worker keeps. */
+enum ChaosFault {
+    KILL_WORKER(Target.WORKER),
+    PAUSE_WORKER(Target.WORKER),
+    CUT_OFF_WORKER(Target.WORKER),
+    CUT_OFF_WORKER_RESPONSES(Target.WORKER),
+    /** The worker keeps committing while the others see no heartbeat. */
+    CUT_OFF_WORKER_EXCEPT_COMMITS(Target.WORKER),
+    STOP_WORKER_AFTER_PAUSE(Target.WORKER),
+    HANG_PROCESSOR(Target.WORKER),
+    LOSE_DISK(Target.WORKER),
+    KILL_COORDINATOR(Target.COORDINATOR),
+    PAUSE_COORDINATOR(Target.COORDINATOR),
+    CUT_OFF_COORDINATOR(Target.COORDINATOR),
+    RESTART_WORKERS_IN_TURN(Target.ALL_WORKERS),
+    KILL_ALL_WORKERS(Target.ALL_WORKERS),
+    DROP_END_TXN_REQUEST(Target.REQUEST),
+    DROP_END_TXN_RESPONSE(Target.REQUEST),
+    DELAY_END_TXN(Target.REQUEST),
+    DROP_PRODUCE_REQUEST(Target.REQUEST),
+    DROP_PRODUCE_RESPONSE(Target.REQUEST),
+    DELAY_PRODUCE(Target.REQUEST),
+    KILL_BROKER(Target.BROKER),
+    PAUSE_BROKER(Target.BROKER),
+    /** Neither clients nor replicas reach the broker, but the controller does, so it keeps its leaderships. */
+    CUT_OFF_BROKER(Target.BROKER),
+    KILL_ALL_BROKERS(Target.BROKER);
+
+    enum Target {
+        WORKER,
+        COORDINATOR,
+        ALL_WORKERS,
+        REQUEST,
+        BROKER
+    }
+
+    final Target target;
+
+    ChaosFault(Target target) {
+        this.target = target;
+    }
+}

@@ -1,0 +1,178 @@
+package dev.attest.faults.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.cli.status.StatusSource;
+import dev.attest.faults.chaos.ProxyRule.Action;
+import dev.attest.faults.chaos.ProxyRule.Request;
+import dev.attest.faults.process.PaymentsJob;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.Directories;
+import dev.attest.log.LogException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Injects one fault per call, and ends it before it returns. Concurrent calls never share a worker. */
+final class FaultInjector implements AutoCloseable {
+    /** Durations lie on both sides of the failure, request and broker session timeouts. */
+    private static final int MAX_DURATION_MS = 5_000;
+
+    private final ProxiedCluster brokers;
+    private final PaymentsJob job;
+    private final List<ChildProcess> workers;
+    private final List<Lock> workerLocks;
+    private final StatusSource statusSource;
+
+    FaultInjector(ProxiedCluster brokers, PaymentsJob job, List<ChildProcess> workers) {
+        this.brokers = brokers;
+        this.job = job;
+        this.workers = workers;
+        workerLocks =
+                Stream.<Lock>generate(ReentrantLock::new).limit(workers.size()).toList();
+        statusSource = new StatusSource(brokers.cluster().getBootstrapServers(), job.getApplicationId());
+    }
+
+    void injectFault(ChaosFault fault, RandomGenerator random) throws IOException, InterruptedException {
+        int durationMs = random.nextInt(MAX_DURATION_MS);
+        int index = switch (fault.target) {
+            case WORKER -> random.nextInt(workers.size());
+            case COORDINATOR -> findCoordinator();
+            case BROKER -> random.nextInt(brokers.cluster().getBrokers().size());
+            case ALL_WORKERS, REQUEST -> -1;
+        };
+        List<Lock> locks = switch (fault.target) {
+            case WORKER, COORDINATOR -> workerLocks.subList(index, index + 1);
+            case ALL_WORKERS -> workerLocks;
+            case BROKER, REQUEST -> List.of();
+        };
+        locks.forEach(Lock::lock);
+        try {
+            System.out.printf("%s %s, index %d, %d ms%n", Instant.now(), fault, index, durationMs);
+            runFault(fault, index, durationMs);
+        } finally {
+            locks.forEach(Lock::unlock);
+        }
+    }
+
+    @Override
+    public void close() {
+        statusSource.close();
+    }
+
+    private void runFault(ChaosFault fault, int index, int durationMs) throws IOException, InterruptedException {
+        List<ChildProcess> brokerProcesses = brokers.cluster().getBrokers();
+        Predicate<Request> isFromWorker = request -> request.isFrom(PaymentsJob.getWorkerName(index));
+        switch (fault) {
+            case KILL_WORKER, KILL_COORDINATOR -> killProcesses(List.of(workers.get(index)), durationMs);
+            case PAUSE_WORKER, PAUSE_COORDINATOR -> pauseProcess(workers.get(index), durationMs);
+            case CUT_OFF_WORKER, CUT_OFF_COORDINATOR -> holdMessages(Action.HOLD_REQUEST, isFromWorker, durationMs);
+            case CUT_OFF_WORKER_RESPONSES -> holdMessages(Action.HOLD_RESPONSE, isFromWorker, durationMs);
+            case CUT_OFF_WORKER_EXCEPT_COMMITS ->
+                holdMessages(
+                        Action.HOLD_REQUEST,
+                        isFromWorker.and(request -> !request.clientId().matches(".*-(commit|input)-.*")),
+                        durationMs);
+            case STOP_WORKER_AFTER_PAUSE -> {
+                pauseProcess(workers.get(index), durationMs);
+                restartGracefully(workers.get(index));
+            }
+            case HANG_PROCESSOR -> hangProcessor(index, ChaosIT.PROGRESS_TIMEOUT_MS + durationMs);
+            case LOSE_DISK -> {
+                workers.get(index).requireAlive();
+                workers.get(index).kill();
+                Directories.deleteRecursively(job.getStateDirectory(index));
+                workers.get(index).start();
+            }
+            case RESTART_WORKERS_IN_TURN -> {
+                for (ChildProcess worker : workers) {
+                    restartGracefully(worker);
+                    Thread.sleep(durationMs / 2);
+                }
+            }
+            case KILL_ALL_WORKERS -> killProcesses(workers, durationMs / 4);
+            case DROP_END_TXN_REQUEST -> failRequests(Action.DROP_REQUEST, ApiKeys.END_TXN, 0);
+            case DROP_END_TXN_RESPONSE -> failRequests(Action.DROP_RESPONSE, ApiKeys.END_TXN, 0);
+            case DELAY_END_TXN -> failRequests(Action.HOLD_REQUEST, ApiKeys.END_TXN, 2_000 + durationMs);
+            case DROP_PRODUCE_REQUEST -> failRequests(Action.DROP_REQUEST, ApiKeys.PRODUCE, 0);
+            case DROP_PRODUCE_RESPONSE -> failRequests(Action.DROP_RESPONSE, ApiKeys.PRODUCE, 0);
+            case DELAY_PRODUCE -> failRequests(Action.HOLD_REQUEST, ApiKeys.PRODUCE, 2_000 + durationMs);
+            case KILL_BROKER -> killProcesses(List.of(brokerProcesses.get(index)), durationMs);
+            case PAUSE_BROKER -> pauseProcess(brokerProcesses.get(index), durationMs);
+            case CUT_OFF_BROKER ->
+                holdMessages(Action.HOLD_REQUEST, request -> request.brokerId() == index, durationMs);
+            case KILL_ALL_BROKERS -> killProcesses(brokerProcesses, 0);
+        }
+        if (fault.target == ChaosFault.Target.BROKER) {
+            brokers.cluster().waitForBrokers();
+        }
+    }
+
+    private static void killProcesses(List<ChildProcess> processes, int durationMs) throws InterruptedException {
+        processes.forEach(ChildProcess::requireAlive);
+        processes.parallelStream().forEach(ChildProcess::kill);
+        Thread.sleep(durationMs);
+        processes.forEach(ChildProcess::start);
+    }
+
+    private static void pauseProcess(ChildProcess process, int durationMs) throws InterruptedException {
+        process.pause();
+        Thread.sleep(durationMs);
+        process.resume();
+    }
+
+    private static void restartGracefully(ChildProcess worker) {
+        worker.requireAlive();
+        assertThat(worker.stop()).as("exit code after SIGTERM").isEqualTo(128 + 15);
+        worker.start();
+    }
+
+    private void hangProcessor(int index, int durationMs) throws IOException, InterruptedException {
+        Path trigger = Files.createFile(HangingPayments.getTriggerFile(job.getStateDirectory(index)));
+        Thread.sleep(durationMs);
+        Files.delete(trigger);
+    }
+
+    private void holdMessages(Action action, Predicate<Request> filter, int durationMs) throws InterruptedException {
+        try (ProxyRule unused = brokers.proxy().addRule(action, filter)) {
+            Thread.sleep(durationMs);
+        }
+    }
+
+    /** Applies {@code action} to the next few transactional requests of any worker. */
+    private void failRequests(Action action, ApiKeys apiKey, int holdMs) throws InterruptedException {
+        int requestCount = holdMs == 0 ? 5 : 1;
+        try (ProxyRule rule =
+                brokers.proxy().addRule(action, request -> request.isTransactional(apiKey), requestCount)) {
+            ClusterAdmin.waitUntil(
+                    requestCount + " " + apiKey + " requests", () -> rule.getMatchCount() == requestCount);
+            Thread.sleep(holdMs);
+        }
+    }
+
+    private int findCoordinator() {
+        int[] index = {-1};
+        ClusterAdmin.waitUntil("a coordinator", () -> {
+            try {
+                statusSource.readStatus().workers().stream()
+                        .filter(row -> row.isCoordinator())
+                        .forEach(row ->
+                                index[0] = Integer.parseInt(row.worker().name().replace("worker-", "")));
+            } catch (LogException | CompletionException e) {
+                System.out.println("Cannot read the status during another fault: " + e);
+            }
+            return index[0] >= 0;
+        });
+        return index[0];
+    }
+}

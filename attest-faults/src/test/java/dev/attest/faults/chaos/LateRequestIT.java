@@ -1,0 +1,174 @@
+package dev.attest.faults.chaos;
+
+import static dev.attest.harness.cluster.ClusterAdmin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.chaos.ProxyRule.Action;
+import dev.attest.faults.chaos.ProxyRule.Request;
+import dev.attest.faults.process.PaymentsJob;
+import dev.attest.faults.process.Transactions;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.load.Workload;
+import dev.attest.task.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One worker's requests are stopped at a chosen point of a transaction, and arrive at the worst time. */
+class LateRequestIT {
+    private static final int PARTITION_COUNT = 4;
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static ProxiedCluster brokers;
+
+    @BeforeAll
+    static void startBrokers() {
+        brokers = ProxiedCluster.start(directory, 2, BrokerOptions.createForTests());
+    }
+
+    @Test
+    void lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone() {
+        try (PaymentsJob job = createJob("late")) {
+            ChildProcess worker = job.startWorker();
+            job.startLoad(load -> load.setRate(2500));
+            job.waitForRunningTasks(status -> true);
+            ProxyRule lateCommit = brokers.proxy().addRule(Action.HOLD_REQUEST, selectRequests(ApiKeys.END_TXN), 1);
+            waitForMatch(lateCommit);
+            // The worker repeats the request on a new connection, and goes on.
+            job.checkResults();
+
+            // A later transaction writes to one broker of two.
+            ProxyRule lateWrite = brokers.proxy()
+                    .addRule(
+                            Action.HOLD_REQUEST,
+                            selectRequests(ApiKeys.PRODUCE).and(request -> request.brokerId() == 0));
+            waitForMatch(lateWrite);
+            Transactions transactions = new Transactions(brokers.cluster(), job.getApplicationId());
+            waitUntil("half of a transaction", () -> transactions.hasUncommittedRecords(job.getOutputTopic()));
+            worker.kill();
+            releaseAndRequireRefusal(lateCommit);
+            assertThat(transactions.hasUncommittedRecords(job.getOutputTopic())).isTrue();
+
+            job.startWorker();
+            job.waitForRunningTasks(
+                    status -> status.tasks().stream().allMatch(task -> "worker-1".equals(task.worker())));
+            releaseAndRequireRefusal(lateWrite);
+            checkJob(job);
+        }
+    }
+
+    @Test
+    void commitRequestThatArrivesAfterTheTakeoverIsRefused() {
+        try (PaymentsJob job = createJob("zombie")) {
+            job.startWorker();
+            job.startLoad(load -> load.setRate(2500));
+            job.waitForRunningTasks(status -> true);
+            ProxyRule commits = brokers.proxy().addRule(Action.HOLD_REQUEST, selectRequests(ApiKeys.END_TXN));
+            waitForMatch(commits);
+            ProxyRule cutOff = brokers.proxy()
+                    .addRule(
+                            Action.HOLD_REQUEST,
+                            request -> request.isFrom("worker-0") && request.apiKey() != ApiKeys.END_TXN);
+
+            ChildProcess replacement = job.startWorker();
+            job.waitForRunningTasks(
+                    status -> status.tasks().stream().allMatch(task -> "worker-1".equals(task.worker())));
+            job.checkResults();
+            releaseAndRequireRefusal(commits);
+
+            // The old worker takes every task back, on the disk that it had during the refused transaction.
+            cutOff.close();
+            job.waitForRunningTasks(status -> status.workers().size() == 2);
+            replacement.kill();
+            checkJob(job);
+        }
+    }
+
+    @Test
+    void commitWhoseResponseNeverArrivesIsReplayedFromTheLog() {
+        try (PaymentsJob job = createJob("unconfirmed")) {
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(1_000);
+            job.checkResults();
+            assertThat(worker.stop()).isZero();
+            job.sendEvents(1_000);
+            try (ProxyRule responses = brokers.proxy().addRule(Action.DROP_RESPONSE, selectRequests(ApiKeys.END_TXN))) {
+                worker.start();
+                waitUntil("repeated commit requests", () -> responses.getMatchCount() >= 5);
+                worker.kill();
+            }
+            worker.start();
+            job.startLoad(load -> load.setRate(2500));
+            job.checkResults();
+            assertThat(job.waitForVerdicts()).contains(Verdict.Kind.REPLAY).doesNotContain(Verdict.Kind.REBUILD);
+            checkJob(job);
+        }
+    }
+
+    @Test
+    void hungProcessorLosesItsTasksAndCommitsNothingWhenItResumes() throws IOException {
+        try (PaymentsJob job = createJob("hang")) {
+            job.setProperty("progress.timeout.ms", ChaosIT.PROGRESS_TIMEOUT_MS);
+            ChildProcess hung = job.startLibraryWorker(HangingPayments.class);
+            ChildProcess other = job.startWorker();
+            job.startLoad(load -> load.setRate(2500));
+            job.waitForRunningTasks(status -> status.workers().stream()
+                            .filter(row -> row.runningCount() > 0)
+                            .count()
+                    == 2);
+
+            Path trigger = Files.createFile(HangingPayments.getTriggerFile(job.getStateDirectory(0)));
+            waitUntil("the hang", () -> hung.readLog().contains(HangingPayments.HANG_MESSAGE));
+            job.checkResults();
+            Files.delete(trigger);
+            waitUntil("the end of the hung session", () -> hung.readLog().contains("its tasks are verified again"));
+            other.kill();
+            checkJob(job);
+        }
+    }
+
+    private static PaymentsJob createJob(String applicationId) {
+        return new PaymentsJob(
+                brokers.cluster(), directory, applicationId, PARTITION_COUNT, Duration.ofDays(7), Workload.DEFAULT);
+    }
+
+    private static Predicate<Request> selectRequests(ApiKeys apiKey) {
+        return request -> request.isFrom("worker-0") && request.isTransactional(apiKey);
+    }
+
+    private static void waitForMatch(ProxyRule rule) {
+        waitUntil("a request for " + rule.getAction(), () -> rule.getMatchCount() > 0);
+    }
+
+    private static void releaseAndRequireRefusal(ProxyRule rule) {
+        rule.close();
+        waitUntil(
+                "the responses to the late requests", () -> rule.getResponses().size() == rule.getMatchCount());
+        assertThat(rule.getResponses()).allSatisfy(errors -> assertThat(errors).doesNotContain(Errors.NONE));
+    }
+
+    private static void checkJob(PaymentsJob job) {
+        job.stopLoad();
+        job.resendAndCheck();
+        job.requireNoWipe();
+        var changelog = new Transactions(brokers.cluster(), job.getApplicationId())
+                .readTopic(job.getApplicationId() + "-changelog", IsolationLevel.READ_COMMITTED);
+        assertThat(ChangelogHistory.decodeRecords(changelog))
+                .hasSize(PARTITION_COUNT)
+                .flatMap(ChangelogHistory::findViolations)
+                .isEmpty();
+    }
+}
