@@ -1,0 +1,49 @@
+# The simulation
+
+**Problem.** The promises must hold for every order of crashes, pauses and lost messages. A test on real processes sees a few dozen faults a minute and cannot repeat one.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Where to cut | Kafka's wire protocol; the `Log` interface | `Log`. The Kafka clients have their own threads and clocks. The price is that `log.kafka` is not simulated, so one contract test runs on both |
+| How closely to copy Kafka | As the brokers behave; as weak as the interface allows | Weak. A fence returns before the markers are written, and a failed append can arrive 20 s later. The Spin model was weakened in the same way and still holds |
+| When to check results | Read the output at the end; check at the brokers' commit decision | At the decision. The failure is then reported at the event that causes it |
+| How to model several inputs | Predict their interleaving; follow a trace topic | Follow. The interleaving depends on fetch timing, so the model checks that each line is a legal next step |
+| How to mutate | Switches in the product; patches | Patches, compiled onto the front of the class path. Production code carries no switch that could disable a safety rule |
+| Which faults per seed | All; a random subset | A subset. In the first version kills were always on and fault gaps as short as 50 ms: 91 runs had 2,776 crashes but only 41 failed sessions, since few workers lived long enough. The next mix had 1,704 in 990 runs |
+
+## Bugs found in the product
+
+None gave a wrong result. The first 1,000 seeds found no violation of the four promises, and none has since.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A replaced owner that had not noticed yet lost its position in a repartition topic, which its successor had trimmed. It published a halt that stopped every copy of a healthy task | `HaltsOnlyOnDamage`, 10 of 2,000 seeds, minutes after trimming was added | A lost position counts only when a second acquisition finds it at the same commit. Reading the code for the same kind found another case: a late reply to the offsets request could show a successor's truncation. Verification now reads up to that reply's end offset |
+| A running owner without standbys did not notice that the changelog had lost its last commit. It kept extending a chain that could not be rebuilt, and a restart reused the disk | `LogDamageHalts`, 3 of 2,000 | A commit offset that is not above its parent's halts the task. The record is applied only after the halt is published: a checkpoint of it would hide the gap, and never applying it would leave the last copy behind the output |
+| An unused copy was deleted because the task had a live claim, but the claim was a dead worker's, and the log was damaged | `FilesSurviveLogDamage`, 1 of 1,000 | Delete only behind a later commit |
+| Before the first truncation, a rebuild started at offset 0: 1,000 commits where 16 were needed | `EveryInputGetsItsResult`, 1 of 2,000 | Always start at the rebuild start |
+| A worker that waited for a slow disk was evicted as stalled. Its tasks overloaded the next worker, and placement never settled | `PlacementSettles`, 1 of 2,000 | Only a checkpoint that hangs is a stall. In 20 seeds of that configuration, 2 failed without the fix and none with it |
+| A worker that began to read heartbeats during a broker outage became coordinator, and evicted a peer for the stall that the outage had caused | A placement test, after a change to the simulated log reshuffled its seeds; then 9 of 450 seeds | No eviction before a coordinator has watched for a progress timeout: 0 of 450 |
+
+## Holes found in the simulation
+
+Mutations that survived 2,000 seeds, a line coverage report and reading the runtime showed what it could not see.
+
+- **`fence-before-tombstone` survived.** A partition cut all of a worker's connections or none, so no worker could commit on a stale view of the control topic, or append while its fence was stuck. With partitions of single connections it was caught at seed 1,119. It is still the hardest mutation.
+- **`topic-id-check` survived.** A recreated input was empty, so its positions were out of range and the task halted anyway. It is now refilled.
+- **`disk-ahead-check` was caught only by luck.** Without it, repeated barriers grow the log past the disk's commit and the chain check halts the task. The mutation now removes both checks.
+- **Releasing the claims of a failed session without a fence survived, and was dropped as harmless.** The commit request is sent only after every record is acknowledged, so the next barrier waits for that transaction. That fence saves the transaction timeout, not a promise.
+- **The disk scan was written to find packed UUIDs and could not:** the store interleaves their digits. Its count of IDs found looked healthy because of the text IDs. It now claims only those.
+- **The clock stood still during a step,** so code that runs when time passes between two tasks was out of reach. It now ticks.
+
+## Failures that were not bugs
+
+- Another client's aborted transaction on a changelog that no worker had used yet made workers refuse to start. That is right, and the fault now waits for the first record.
+- The coordinator avoids a copy for 5 minutes after disk errors. The first timeout for a settled placement was also 5 minutes. It is now 15, and a separate limit of 90 s applies to processing.
+- An overloaded configuration drained its backlog in more than 90 s. The limit now applies to the time without a shrinking backlog.
+- An I/O error while a worker lists its directory at start-up ends the process with that error, as one while opening it does.
+
+## Known limit
+
+The running owner's check compares offsets. If another client refills the lost offsets first, the gap is found only by a standby or a rebuild, which then halts. The simulation therefore does not combine foreign transactions with damage to the log.
