@@ -7,6 +7,10 @@ package dev.attest.task;
 sealed interface Phase {
     PhaseName getName();
 
+    default boolean holdsLease() {
+        return this instanceof Acquiring || this instanceof Running || this instanceof Suspended;
+    }
+
     /** Returns whether {@code next} may follow this phase. */
     default boolean permitsTransition(Phase next) {
         PhaseName to = next.getName();

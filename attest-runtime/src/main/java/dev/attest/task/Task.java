@@ -7,6 +7,7 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
+import dev.attest.ownership.LateClaims;
 import dev.attest.ownership.Lease;
 import dev.attest.program.ProcessingException;
 import dev.attest.runtime.Backoff;
@@ -51,6 +52,7 @@ public final class Task {
     private final Backoff failureBackoff = new Backoff(1_000, 60_000);
     private final Backoff copyBackoff = new Backoff(1_000, 60_000);
     private final RepeatedFinding lostPositions = new RepeatedFinding();
+    private final LateClaims lateClaims;
     private Phase phase;
     private long nextClaimMs = Long.MIN_VALUE;
 
@@ -60,6 +62,7 @@ public final class Task {
         this.context = context;
         changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);
         copy = new LocalCopy(partition, context);
+        lateClaims = new LateClaims(context.ownership());
         reporter = new TaskReporter(partition, copy, context.listener(), onTransition);
         phase = new Closed(new Retention(copy, false, context));
     }
@@ -85,6 +88,7 @@ public final class Task {
 
     /** Returns whether the task holds nothing of its host, and detaches it if so. */
     public boolean detachFromHost() {
+        lateClaims.reset();
         if (phase instanceof Closed closed) {
             closed.retention().close();
         }
@@ -143,6 +147,9 @@ public final class Task {
         String sharedCause = Halt.findSharedCause(control, context);
         if (!isOwner) {
             reporter.markProgress();
+        }
+        if (!phase.holdsLease()) {
+            lateClaims.removeAll(control, host);
         }
         if (phase instanceof Halted halted) {
             return advanceHalted(halted, host, isLeaving);

@@ -12,7 +12,7 @@ final class BatchSender implements RowDecoder.Router {
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MIN_BATCH_BYTES = 4 << 10;
     /** With thousands of partitions, small batches make the request rate the limit of an import. */
-private static final long BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    private static final long BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
