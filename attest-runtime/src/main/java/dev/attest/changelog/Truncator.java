@@ -49,13 +49,15 @@ public final class Truncator {
                 new TopicPartition(topics.getChangelog(), partition),
                 header -> header.rebuildStart().offset(),
                 delayMs));
+        // One record stays: brokers that crashed just after a partition was emptied have lost its later records.
         for (String topic : topics.managed()) {
             all.add(new Truncator(
                     new TopicPartition(topic, partition),
                     header -> header.progress()
-                            .positions()
-                            .getOrDefault(topic, new InputPosition(0, -1))
-                            .offset(),
+                                    .positions()
+                                    .getOrDefault(topic, new InputPosition(0, -1))
+                                    .offset()
+                            - 1,
                     delayMs));
         }
         return all;
