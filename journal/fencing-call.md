@@ -19,7 +19,7 @@ Time until the slowest worker is done, median of 20, three brokers on a shared m
 | **Conditional abort, done once it is logged, 4.2.2** | 28 | 36 |
 
 It is now the fence on every broker version. Not waiting for the markers is safe: the abort is durable, and the new
-owner reads `read_committed` up to its barrier, which the markers must precede in visibility.
+owner reads `read_committed` up to its barrier, which it cannot see before the markers.
 
 A fenced session stays dead because it learns a new epoch only from a successful commit, and the coordinator refuses a
 commit after an abort.

@@ -1,6 +1,7 @@
 package dev.attest.harness.check;
 
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.FailoverSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ public final class Checker implements AutoCloseable {
 
     private Checker(CheckSettings settings) {
         this.settings = settings;
-        admin = Admin.create(settings.clientProperties);
+        admin = Admin.create(FailoverSettings.addDefaults(settings.clientProperties));
     }
 
     /** Starts reading in the background. Both topics must exist with equal partition counts. */

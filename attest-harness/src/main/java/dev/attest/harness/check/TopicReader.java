@@ -1,7 +1,7 @@
 package dev.attest.harness.check;
 
+import dev.attest.harness.cluster.FailoverSettings;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ final class TopicReader implements AutoCloseable {
             Map<TopicPartition, Long> startOffsets,
             IntPredicate isFull,
             Sink sink) {
-        Map<String, Object> properties = new HashMap<>(clientProperties);
+        Map<String, Object> properties = FailoverSettings.addDefaults(clientProperties);
         properties.put("isolation.level", "read_committed");
         properties.put("auto.offset.reset", "none");
         properties.putIfAbsent("max.poll.records", 50_000);

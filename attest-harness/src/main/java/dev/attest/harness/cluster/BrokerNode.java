@@ -123,6 +123,9 @@ public record BrokerNode(
         // A transaction coordinator waits this long for a silent broker before it sends a marker to the new leader.
         properties.put("request.timeout.ms", "3000");
         properties.put("socket.connection.setup.timeout.ms", "1000");
+        // A follower that reaches the controller but not its leader blocks writes until it leaves the in-sync replicas.
+        properties.put("replica.lag.time.max.ms", "6000");
+        properties.put("controller.socket.timeout.ms", "3000");
         // The next four shorten start-up and fit a small heap.
         properties.put("offsets.topic.num.partitions", Integer.toString(brokerCount));
         properties.put("transaction.state.log.num.partitions", Integer.toString(4 * brokerCount));

@@ -1,5 +1,6 @@
 package dev.attest.harness.load;
 
+import dev.attest.harness.cluster.FailoverSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -171,7 +172,7 @@ public final class LoadGenerator implements AutoCloseable {
         if (settings.transactionSize > 0) {
             properties.put("transactional.id", "load-" + UUID.randomUUID());
         }
-        properties.putAll(settings.clientProperties);
+        properties.putAll(FailoverSettings.addDefaults(settings.clientProperties));
         return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     }
 }

@@ -1,0 +1,65 @@
+# Settings and structure of the Kafka clients
+
+Figures come from a shared 32-core machine at a load average of 50 to 120, so they compare options and no more.
+
+## Appends are never retried
+
+A claim must be in the log at most once. An idempotent producer does not promise that: after a delivery timeout it raises
+its epoch and numbers its batches again. Appends therefore use `retries=0`, and the runtime tries again under a new key.
+Each topic has its own producer, since a broker answers one connection in order, and a barrier that waits for a dead
+follower would delay the heartbeats behind it.
+
+These producers can still make a broker with `auto.create.topics.enable=true` recreate an internal topic that someone
+deleted under running workers. The identity check then halts.
+
+## A silent broker
+
+A killed broker resets its connections; a paused or unpowered one says nothing. Time from the leader election until an
+operation succeeds again, with one of four brokers failing and a 2 s request timeout:
+
+| Operation | Killed, ms | Paused, ms |
+| --- | --- | --- |
+| Commit through `KafkaProducer` | 270–350 | 810–3,300 |
+| Commit through our writer | 160–350 | 170–1,040 |
+| Read | 160–360 | 840–1,470 |
+| Append | 160–340 | 840–1,470, and 2,950–3,180 in 3 of 17 runs |
+| Offset lookup, first version | 260–290 | mostly none within the 7 s observed |
+| Offset lookup, now | 140–500 | 90–1,130 |
+
+- The admin client ignored `request.timeout.ms`: its thread checks that timeout only when something wakes it, so one
+  request waited 30 s. Waking it with a cheap request was the wrong fix, because it then reconnected to the same broker
+  from stale metadata. `metadata.max.age.ms=500` does both.
+- Some commits stalled for the whole pause, whatever the client did. The coordinator had sent a marker to the paused
+  broker, and waits for the *broker's* `request.timeout.ms`, 30 s by default. The local cluster sets 3 s.
+- A fault run on separate machines showed four stalls of 30 to 46 s. With three workers and each broker paused for 18 s,
+  the longest wait was 19.3–19.8 s while the load generator and checker had default timeouts. With short ones it was
+  4.2–4.3 s, or 6.3–7.3 s if the broker was also the active controller. So the measuring clients were at least one
+  cause. 30 to 45 s is also how long a follower that still reaches the controller stays in sync by default; the local
+  cluster shortens that too, but the case was not reproduced. `controller.socket.timeout.ms=3000` changed nothing here.
+- A timeout of 1 s would meet a one-second target for reads and appends. It was not taken: the consumer cannot lengthen
+  its timeout, so a fetch that always takes longer would never complete.
+
+## Fetching
+
+| Input fetch, 2,500 events/s, three brokers | Fetch thread, cores | Task thread, cores |
+| --- | --- | --- |
+| `fetch.min.bytes=1` | 0.136 | 0.064 |
+| **64 KiB or 25 ms** | 0.044 | 0.036 |
+| 64 KiB or 50 ms | 0.028 | 0.029 |
+
+The cost follows the number of wakeups, not of records. 25 ms is kept because the wait adds to the p99 latency, and
+because a consumer has one fetch in flight per broker: a new input cursor waits for the current fetch, the validation of
+its leader epoch and its own first fetch. That took 76–90 ms (median) beside an idle cursor. Changelog and control
+readers fetch from the first byte, so a barrier or a claim ends their wait.
+
+A fetcher on the protocol, like [the writer](transaction-writer.md), would remove most of that wait and perhaps half of
+the 300 ns per event that the consumer costs. It was not built: it would have to filter aborted transactions itself.
+
+## Bounded memory
+
+The consumer keeps the whole response behind a paused partition, so pausing 2,048 partitions could retain gigabytes. A
+cursor is paused only at an eighth of the reader's total, so at most eight are. At the total the reader stops polling,
+and drops the batches of cursors that nobody polls; the timeout for that doubles, so a slow caller still makes progress.
+
+`max.poll.records` and `fetch.max.bytes` do not bound the decoded size: 2,048 records of 1 MiB of spaces fit into one
+fetch. The deserializer therefore ends a poll after 32 MiB.
