@@ -28,6 +28,8 @@
   </modules>
 
   <properties>
+    <!-- Spares a starting JVM the generation of classes for each string concatenation. -->
+    <concatenation.argument>-XDstringConcat=inline</concatenation.argument>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
@@ -169,6 +171,11 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
+          <configuration>
+            <compilerArgs>
+              <arg>${concatenation.argument}</arg>
+            </compilerArgs>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
@@ -240,6 +247,7 @@
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-serial,-try</arg>
                 <arg>-Werror</arg>
+                <arg>${concatenation.argument}</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>${errorprone.arguments} -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true</arg>
