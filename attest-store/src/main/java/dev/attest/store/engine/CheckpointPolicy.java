@@ -10,6 +10,11 @@ final class CheckpointPolicy implements AutoCloseable {
     /** The changelog that a whole worker replays after a crash, in units of {@link StoreOptions#memtableBytes}. */
     private static final int REPLAY_LIMIT = 8;
 
+    /** With fewer tasks the interval shrinks in proportion, because a new JVM replays slowly (journal/start-up.md). */
+    private static final int FULL_INTERVAL_TASK_COUNT = 60;
+
+    private static final int MIN_INTERVAL_TASK_COUNT = 10;
+
     private static final long UNSET = Long.MIN_VALUE;
 
     private final StoreOptions options;
@@ -50,10 +55,15 @@ final class CheckpointPolicy implements AutoCloseable {
         long replayLimitBytes =
                 options.memtableBytes() * REPLAY_LIMIT / Math.min(pool.getAccountCount(), 16 * REPLAY_LIMIT);
         return isRequested
-                || Math.abs(nowMs - firstChangeTimeMs) >= intervalMs
+                || Math.abs(nowMs - firstChangeTimeMs) >= (isComplete ? computeScaledIntervalMs() : intervalMs)
                 || activeBytes >= options.memtableBytes()
                 || (isComplete && changelogBytes >= replayLimitBytes)
                 || (2 * pool.getUsedBytes() > pool.getLimitBytes() && 2 * activeBytes > pool.getFairShareBytes());
+    }
+
+    private long computeScaledIntervalMs() {
+        int taskCount = Math.max(MIN_INTERVAL_TASK_COUNT, Math.min(FULL_INTERVAL_TASK_COUNT, pool.getAccountCount()));
+        return intervalMs * taskCount / FULL_INTERVAL_TASK_COUNT;
     }
 
     /** True only while a checkpoint is due or running, so that it always ends. */
