@@ -71,18 +71,12 @@ public final class Campaign implements Callable<Integer> {
         result.coverage()
                 .getCounts()
                 .forEach((name, count) -> System.out.printf(Locale.ROOT, "%,15d  %s%n", count, name));
-        result.failures().forEach((failedSeed, failure) -> {
-            String message =
-                    failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure.toString();
-            System.out.println("FAILED seed " + failedSeed + ": "
-                    + message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
-        });
         System.out.printf(
                 Locale.ROOT,
-                "%,d crashes and %d failed seeds in %d s%n",
+                "%,d crashes in %d s; failed seeds: %s%n",
                 result.coverage().getCrashCount(),
-                result.failures().size(),
-                Duration.ofNanos(System.nanoTime() - startNs).toSeconds());
+                Duration.ofNanos(System.nanoTime() - startNs).toSeconds(),
+                result.failures().isEmpty() ? "none" : result.failures().keySet());
         return result.failures().isEmpty() ? 0 : 1;
     }
 
@@ -118,6 +112,9 @@ public final class Campaign implements Callable<Integer> {
             synchronized (this) {
                 result.failures().put(currentSeed, e);
             }
+            String message = e instanceof AssertionError ? String.valueOf(e.getMessage()) : e.toString();
+            System.out.println("FAILED seed " + currentSeed + ": "
+                    + message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
         }
     }
 }
