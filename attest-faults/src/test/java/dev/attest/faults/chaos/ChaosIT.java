@@ -65,6 +65,9 @@ class ChaosIT {
                         brokers.cluster(), directory, "chaos", PARTITION_COUNT, Duration.ofDays(7), WORKLOAD)) {
             String servers = brokers.cluster().getBootstrapServers();
             job.setProperty("memory.budget.bytes", 4 << 20);
+            job.setProperty("num.stream.threads", 2);
+            // A partition's share of a transaction then takes several requests.
+            job.setProperty("producer.batch.size", 4 << 10);
             job.setProperty("progress.timeout.ms", PROGRESS_TIMEOUT_MS);
             List<ChildProcess> workers = Stream.generate(() -> job.startLibraryWorker(HangingPayments.class))
                     .limit(WORKER_COUNT)

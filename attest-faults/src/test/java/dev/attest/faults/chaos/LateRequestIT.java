@@ -141,8 +141,11 @@ class LateRequestIT {
     }
 
     private static PaymentsJob createJob(String applicationId) {
-        return new PaymentsJob(
+        PaymentsJob job = new PaymentsJob(
                 brokers.cluster(), directory, applicationId, PARTITION_COUNT, Duration.ofDays(7), Workload.DEFAULT);
+        // Only a fence can end an open transaction within a test.
+        job.setProperty("producer.transaction.timeout.ms", 900_000);
+        return job;
     }
 
     private static Predicate<Request> selectRequests(ApiKeys apiKey) {

@@ -1,0 +1,54 @@
+# An independent check of the promises
+
+The simulation replaces Kafka with a model, so it says nothing about `log.kafka`: the batch writer, the fence and the marker guard. The tests on real processes injected one fault at a time and never lost a message. This check was written from the promises, without a hand in the code, and it is what [guarantees](../docs/guarantees.md) describes.
+
+## What the existing checker cannot see
+
+It is a sound model of the payments rules, but it compares two topics. It is not a client history.
+
+| Blind spot | Now |
+| --- | --- |
+| It reads the input from the log, so an acknowledged send that vanished has no result to miss | Producers record each acknowledgement. A header carries the send's ID to its result |
+| It reads each result once, so a result that later disappears or changes passes | A second reader starts after the faults and must get the same records |
+| It sees state only through later results, and the tests resent 100,000 events at most | Every event is sent again, aborted ones too |
+| It passes on empty topics, and without aborts or takeovers | The test requires aborts, duplicates, rejections and a takeover of each task |
+| Promise 3 shows only if a breach happens to repeat a result | The changelog is checked directly |
+
+For promise 3, "no commit after a barrier of another session" is wrong: the network can deliver a replaced claimer's barrier late. Attributing barriers at the proxy would misjudge a queued one. The barrier now carries its claim's offset, a few bytes per acquisition, and the rule is exact.
+
+## Faults found
+
+No run lost, repeated or reordered a result. Reading the code against Kafka's transaction coordinator (4.2.2 and 4.4.0) found no way to tear a transaction either. Two faults stalled tasks without a bound:
+
+1. **An output that the broker refuses stopped every task of its thread.** Only the size was checked before sending. A null key on a compacted topic, or a timestamp beyond `message.timestamp.after.max.ms`, failed the shared transaction, and the next session repeated it. One payment without a key was enough if the output topic was compacted. `RefusedOutputIT` failed in three of four cases. Both are now bad records of their own task. Only a timestamp above the input's is compared with the clock, so a slow clock cannot reject an ordinary result.
+2. **A worker that kept pausing got its tasks back each time.** Quarantine followed only an eviction for lack of progress, not a failure verdict. With pauses of 4 s in every 6 s, 24 tasks made 800 moves in each 10 minutes of virtual time. With a quarantine from the second return, there were 13 in the first 10 minutes and none in the next 50.
+
+## Runs
+
+Three brokers and three workers on one busy machine, up to three faults at once. Each result was checked, and no disk was wiped.
+
+| Brokers | Seed | Duration | Faults | Committed sends | Aborted sends | Takeovers | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4.2.2, fenced by initialising the ID again | 2 | 9 min | 230 | 1,001,650 | 46,350 | 494 | 0 |
+| 4.4.0 | 3 | 11 min | 276 | 1,237,550 | 55,250 | 591 | 0 |
+
+No test had reached the last producer epoch, which a session does after 55 minutes at the default commit interval. `EpochExhaustionIT` ran 34,000 commits on each version: on 4.2.2 the writer took the new producer ID within its session, and on 4.4.0 the session was replaced after 32,000.
+
+Killing all brokers takes the transaction coordinator down too, so the chaos test does not reliably skip a marker. `LeaderlessOutputIT` forces that under a real worker.
+
+## Can the tests fail?
+
+| Removed | Result of one round |
+| --- | --- |
+| Every fence | 22,494 violations, and the hash chain halted the forked tasks |
+| Only the new owner's fence | **Passed**: the coordinator had already fenced the session. The simulation's conflicting placements reach that path |
+| Applying a commit only after its confirmation | Tasks halted on a wrong hash, and the test timed out |
+
+## Tests that were wrong at first
+
+- The test of a commit that arrives after the takeover passed without any fence: the broker's transaction timeout aborted it after 60 s. With a timeout of 15 minutes it fails without the fence.
+- The leak test bounded the total of descriptors and failed: 316 before 1,000 moves, 693 after. The growth was live runs, from about two to four per task, since each handover checkpoints. It now requires each open state file to exist, to be open once and to belong to the running worker, and bounds the other descriptors by 16 instead of 256. Those stayed at 130, threads at 40 or fewer, and the heap grew by 1 MB. It measures heap and direct buffers, not resident memory.
+
+## Not covered
+
+The controller quorum does not go through the proxy, so only pauses and kills cut a broker off from it. The chaos test keeps the default window and truncation delay, so nothing expires or is truncated in it; the simulation covers both. The seed does not fix the processes' timing, so a failure is studied from its kept logs, not replayed.
