@@ -1,14 +1,12 @@
 package dev.attest.commit;
 
+import dev.attest.log.PackedRecords;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
@@ -46,33 +44,9 @@ final class Transaction {
                 ? null
                 : new Transaction(
                         members,
-                        scheduling.watch(session.commit(concatenate(outputs), parts)),
+                        scheduling.watch(session.commit(PackedRecords.concatenate(outputs), parts)),
                         outputs.stream().mapToInt(Collection::size).sum(),
                         scheduling.getNowMs());
-    }
-
-    /** Returns a view, because the records of a share exist as objects only while they are iterated. */
-    private static <T> Iterable<T> concatenate(List<Collection<T>> collections) {
-        return () -> new Iterator<>() {
-            private final Iterator<Collection<T>> remaining = collections.iterator();
-            private Iterator<T> current = Collections.emptyIterator();
-
-            @Override
-            public boolean hasNext() {
-                while (!current.hasNext() && remaining.hasNext()) {
-                    current = remaining.next().iterator();
-                }
-                return current.hasNext();
-            }
-
-            @Override
-            public T next() {
-                if (!hasNext()) {
-                    throw new NoSuchElementException();
-                }
-                return current.next();
-            }
-        };
     }
 
     boolean isDone() {

@@ -4,6 +4,7 @@ import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Processor;
+import dev.attest.log.PackedRecords;
 import dev.attest.program.ProcessingException;
 import java.util.ArrayDeque;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -86,7 +87,7 @@ final class InputRunner<K, V> {
         long groupBytes = 0;
         for (int index = 0; index < recordCount && groupBytes < MAX_GROUP_BYTES; index++) {
             ConsumerRecord<byte[], byte[]> source = queue.peek(index);
-            groupBytes += StagedOutputs.getLength(source.value());
+            groupBytes += PackedRecords.getLength(source.value());
             try {
                 InputRecord<K, V> record = InputRecord.deserialize(source, keys, values);
                 current.prefetch(record);

@@ -2,20 +2,17 @@ package dev.attest.execution;
 
 import dev.attest.api.Output;
 import dev.attest.api.Topic;
+import dev.attest.log.PackedRecords;
 import java.util.Collection;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.Serializer;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** The output records since the last drain, followed by those of the current {@link RecordTransaction}. */
 final class StagedOutputs implements RecordTransaction.Participant {
-    /** The two length prefixes of a header, at most. */
-    private static final int HEADER_OVERHEAD_BYTES = 10;
-
     private final RecordTransaction transaction;
     private PackedRecords records = new PackedRecords();
     private long defaultTimestampMs;
@@ -59,12 +56,8 @@ final class StagedOutputs implements RecordTransaction.Participant {
             byte @Nullable [] value,
             long timestampMs,
             Headers headers) {
-        long recordBytes = getLength(key) + getLength(value);
         Header[] headerArray = headers.toArray();
-        for (Header header : headerArray) {
-            recordBytes += HEADER_OVERHEAD_BYTES + Utils.utf8Length(header.key()) + getLength(header.value());
-        }
-        destination.checkRecord(key, recordBytes);
+        destination.checkRecord(key, PackedRecords.computeContentBytes(key, value, headerArray));
         // An output topic accepts every timestamp that the inputs do, which a worker checks at start.
         if (timestampMs > defaultTimestampMs) {
             destination.checkTimestamp(timestampMs);
@@ -73,8 +66,7 @@ final class StagedOutputs implements RecordTransaction.Participant {
             transaction.enlist(this);
         }
         records.addRecord(
-                destination.getTopic(), destination.selectPartition(key), timestampMs, key, value, headerArray, (int)
-                        recordBytes);
+                destination.getTopic(), destination.selectPartition(key), timestampMs, key, value, headerArray);
     }
 
     long getStagedBytes() {
@@ -95,9 +87,5 @@ final class StagedOutputs implements RecordTransaction.Participant {
     @Override
     public void discardWrites() {
         records.discardUnmarked();
-    }
-
-    static long getLength(byte @Nullable [] bytes) {
-        return bytes == null ? 0 : bytes.length;
     }
 }

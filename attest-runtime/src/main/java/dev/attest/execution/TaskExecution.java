@@ -4,6 +4,7 @@ import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
+import dev.attest.log.PackedRecords;
 import dev.attest.log.Topics;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
@@ -170,7 +171,7 @@ final class TaskExecution implements Execution {
             throw e;
         }
         processedCount++;
-        return 1 + StagedOutputs.getLength(record.value()) / VALUE_BYTES_PER_UNIT;
+        return 1 + PackedRecords.getLength(record.value()) / VALUE_BYTES_PER_UNIT;
     }
 
     private boolean isPlausible(long timestampMs) {

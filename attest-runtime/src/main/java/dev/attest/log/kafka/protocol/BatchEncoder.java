@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.RecordSpan;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -8,112 +9,40 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one transaction's records for one partition as batches, whose sequence numbers start at 0. */
+/** Encodes one partition's records of a transaction at a time, in one buffer that therefore stays in the CPU cache. */
 final class BatchEncoder {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
     private static final int MIN_COMPRESSED_BYTES = 1 << 10;
 
-    record Batch(int baseSequence, MemoryRecords records) {}
+    record Batch(int baseSequence, int recordCount, MemoryRecords records) {}
 
-    private final ProducerEpoch producer;
     private final Compression compression;
-    private final int maxBatchBytes;
-    private final List<Batch> batches = new ArrayList<>();
     private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES).position(HEADER_BYTES);
-    private int baseSequence;
-    private int recordCount;
-    private long baseTimestampMs;
-    private long maxTimestampMs;
 
-    /** Only a batch of one record can exceed {@code maxBatchBytes}. */
-    BatchEncoder(ProducerEpoch producer, Compression compression, int maxBatchBytes) {
-        this.producer = producer;
+    BatchEncoder(Compression compression) {
         this.compression = compression;
-        this.maxBatchBytes = maxBatchBytes;
     }
 
-    /** Returns the record's sequence number. */
-    int addRecord(long timestampMs, byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
-        int contentBytes = getFieldBytes(key) + getFieldBytes(value) + ByteUtils.sizeOfVarint(headers.length);
-        for (Header header : headers) {
-            contentBytes += getFieldBytes(Utils.utf8(header.key())) + getFieldBytes(header.value());
-        }
-        int maxRecordBytes = DefaultRecord.MAX_RECORD_OVERHEAD + contentBytes;
-        if (recordCount > 0 && buffer.position() + maxRecordBytes > maxBatchBytes) {
-            sealBatch();
-        }
-        if (buffer.remaining() < maxRecordBytes) {
-            int capacity = Math.max(buffer.position() + maxRecordBytes, Math.min(4 * buffer.capacity(), maxBatchBytes));
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
-        }
-        if (recordCount == 0) {
-            baseTimestampMs = timestampMs;
-            maxTimestampMs = timestampMs;
-        }
-        maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
-        long timestampDelta = timestampMs - baseTimestampMs;
-        ByteUtils.writeVarint(
-                1 + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(recordCount) + contentBytes,
-                buffer);
-        // The record's attributes, which are unused.
-        buffer.put((byte) 0);
-        ByteUtils.writeVarlong(timestampDelta, buffer);
-        ByteUtils.writeVarint(recordCount, buffer);
-        writeField(key);
-        writeField(value);
-        ByteUtils.writeVarint(headers.length, buffer);
-        for (Header header : headers) {
-            writeField(Utils.utf8(header.key()));
-            writeField(header.value());
-        }
-        return baseSequence + recordCount++;
-    }
-
-    /** Returns all batches. At least one record was added. */
-    List<Batch> finish() {
-        sealBatch();
-        return batches;
-    }
-
-    private void sealBatch() {
-        ByteBuffer compressed = compressRecords();
-        ByteBuffer batch =
-                compressed != null ? compressed : ByteBuffer.wrap(Arrays.copyOf(buffer.array(), buffer.position()));
-        DefaultRecordBatch.writeHeader(
-                batch,
-                /* baseOffset= */ 0,
-                /* lastOffsetDelta= */ recordCount - 1,
-                batch.limit(),
-                RecordBatch.CURRENT_MAGIC_VALUE,
-                compressed != null ? compression.type() : CompressionType.NONE,
-                TimestampType.CREATE_TIME,
-                baseTimestampMs,
-                maxTimestampMs,
-                producer.producerId(),
-                producer.epoch(),
-                baseSequence,
-                /* isTransactional= */ true,
-                /* isControlBatch= */ false,
-                /* isDeleteHorizonSet= */ false,
-                RecordBatch.NO_PARTITION_LEADER_EPOCH,
-                recordCount);
-        batches.add(new Batch(baseSequence, MemoryRecords.readableRecords(batch.rewind())));
-        baseSequence += recordCount;
-        recordCount = 0;
-        buffer.position(HEADER_BYTES);
+    /**
+     * Returns the batches of {@code spans}, which is not empty. Their sequence numbers start at 0. Only a batch of one
+     * record can exceed {@code maxBatchBytes}. {@code nowMs} replaces negative timestamps.
+     */
+    List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
+        PartitionEncoder encoder = new PartitionEncoder(producer, maxBatchBytes, nowMs);
+        spans.forEach(span -> span.visitRecords(encoder));
+        encoder.sealBatch();
+        return encoder.batches;
     }
 
     /** Returns room for the header and the compressed records, or null if that saves less than a tenth. */
@@ -134,14 +63,76 @@ final class BatchEncoder {
                 : null;
     }
 
-    private void writeField(byte @Nullable [] bytes) {
-        ByteUtils.writeVarint(bytes == null ? -1 : bytes.length, buffer);
-        if (bytes != null) {
-            buffer.put(bytes);
-        }
-    }
+    private final class PartitionEncoder implements RecordSpan.Visitor {
+        private final ProducerEpoch producer;
+        private final int maxBatchBytes;
+        private final long nowMs;
+        private final List<Batch> batches = new ArrayList<>();
+        private int baseSequence;
+        private int recordCount;
+        private long baseTimestampMs;
+        private long maxTimestampMs;
 
-    private static int getFieldBytes(byte @Nullable [] bytes) {
-        return bytes == null ? ByteUtils.sizeOfVarint(-1) : ByteUtils.sizeOfVarint(bytes.length) + bytes.length;
+        PartitionEncoder(ProducerEpoch producer, int maxBatchBytes, long nowMs) {
+            this.producer = producer;
+            this.maxBatchBytes = maxBatchBytes;
+            this.nowMs = nowMs;
+        }
+
+        @Override
+        public void visitRecord(long recordTimestampMs, byte[] array, int contentStart, int contentLength) {
+            int maxRecordBytes = DefaultRecord.MAX_RECORD_OVERHEAD + contentLength;
+            if (recordCount > 0 && buffer.position() + maxRecordBytes > maxBatchBytes) {
+                sealBatch();
+            }
+            if (buffer.remaining() < maxRecordBytes) {
+                int capacity =
+                        Math.max(buffer.position() + maxRecordBytes, Math.min(4 * buffer.capacity(), maxBatchBytes));
+                buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+            }
+            long timestampMs = recordTimestampMs < 0 ? nowMs : recordTimestampMs;
+            if (recordCount == 0) {
+                baseTimestampMs = timestampMs;
+                maxTimestampMs = timestampMs;
+            }
+            maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+            long timestampDelta = timestampMs - baseTimestampMs;
+            ByteUtils.writeVarint(
+                    1 + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(recordCount) + contentLength,
+                    buffer);
+            // The record's attributes, which are unused.
+            buffer.put((byte) 0);
+            ByteUtils.writeVarlong(timestampDelta, buffer);
+            ByteUtils.writeVarint(recordCount++, buffer);
+            buffer.put(array, contentStart, contentLength);
+        }
+
+        private void sealBatch() {
+            ByteBuffer compressed = compressRecords();
+            ByteBuffer batch =
+                    compressed != null ? compressed : ByteBuffer.wrap(Arrays.copyOf(buffer.array(), buffer.position()));
+            DefaultRecordBatch.writeHeader(
+                    batch,
+                    /* baseOffset= */ 0,
+                    /* lastOffsetDelta= */ recordCount - 1,
+                    batch.limit(),
+                    RecordBatch.CURRENT_MAGIC_VALUE,
+                    compressed != null ? compression.type() : CompressionType.NONE,
+                    TimestampType.CREATE_TIME,
+                    baseTimestampMs,
+                    maxTimestampMs,
+                    producer.producerId(),
+                    producer.epoch(),
+                    baseSequence,
+                    /* isTransactional= */ true,
+                    /* isControlBatch= */ false,
+                    /* isDeleteHorizonSet= */ false,
+                    RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                    recordCount);
+            batches.add(new Batch(baseSequence, recordCount, MemoryRecords.readableRecords(batch.rewind())));
+            baseSequence += recordCount;
+            recordCount = 0;
+            buffer.position(HEADER_BYTES);
+        }
     }
 }

@@ -18,10 +18,12 @@ final class PartitionWrite {
     final TopicPartition partition;
     private final Deque<BatchEncoder.Batch> unacknowledged;
     private final NavigableMap<Integer, Long> offsetsBySequence = new TreeMap<>();
+    final int recordCount;
     boolean isInFlight;
 
     PartitionWrite(TopicPartition partition, List<BatchEncoder.Batch> batches) {
         this.partition = partition;
+        recordCount = batches.stream().mapToInt(BatchEncoder.Batch::recordCount).sum();
         unacknowledged = new ArrayDeque<>(batches);
     }
 

@@ -1,6 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
-import java.util.Arrays;
+import dev.attest.log.PackedRecords;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class TransactionalProducer implements AutoCloseable {
     public record Offsets(long[] changelogOffsets, Map<TopicPartition, Long> partitionOffsets) {}
 
     private final ProducerConfig config;
-    private final Compression compression;
+    private final BatchEncoder encoder;
     private final ToIntFunction<String> batchLimits;
     private final BrokerConnections connections;
     private final CoordinatorClient coordinator;
@@ -42,8 +42,8 @@ public final class TransactionalProducer implements AutoCloseable {
         complete.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         complete.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         config = new ProducerConfig(complete);
-        compression = Compression.of(config.getString(ProducerConfig.COMPRESSION_TYPE_CONFIG))
-                .build();
+        encoder = new BatchEncoder(Compression.of(config.getString(ProducerConfig.COMPRESSION_TYPE_CONFIG))
+                .build());
         this.batchLimits = batchLimits;
         connections = new BrokerConnections(config);
         coordinator = new CoordinatorClient(connections, config);
@@ -62,19 +62,12 @@ public final class TransactionalProducer implements AutoCloseable {
             throws InterruptedException {
         ProducerEpoch current = Objects.requireNonNull(epoch, "the producer is not initialised, or has failed");
         epoch = null;
-        TransactionEncoder encoder = new TransactionEncoder(current);
-        outputs.forEach(encoder::addRecord);
-        int[] sequences = changelogRecords.stream().mapToInt(encoder::addRecord).toArray();
-        Map<TopicPartition, PartitionWrite> writes = encoder.finish();
+        Map<TopicPartition, PartitionWrite> writes =
+                encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords)), current);
         sender.sendAll(writes.values());
         epoch = coordinator.commit(current);
-        long[] changelogOffsets = new long[sequences.length];
-        Arrays.setAll(
-                changelogOffsets,
-                i -> Objects.requireNonNull(writes.get(getPartition(changelogRecords.get(i))))
-                        .getOffset(sequences[i]));
         return new Offsets(
-                changelogOffsets,
+                findLastOffsets(changelogRecords, writes),
                 writes.values().stream()
                         .collect(Collectors.toMap(write -> write.partition, write -> write.getOffset(0))));
     }
@@ -84,45 +77,31 @@ public final class TransactionalProducer implements AutoCloseable {
         connections.close();
     }
 
-    private static TopicPartition getPartition(ProducerRecord<byte[], byte[]> record) {
-        return new TopicPartition(record.topic(), record.partition());
+    private Map<TopicPartition, PartitionWrite> encodeWrites(PackedRecords records, ProducerEpoch transaction) {
+        long nowMs = System.currentTimeMillis();
+        Map<TopicPartition, PartitionWrite> writes = new LinkedHashMap<>();
+        records.groupByPartition().forEach((partition, spans) -> {
+            connections.addTopic(partition.topic());
+            int maxBatchBytes = Math.min(
+                    config.getInt(ProducerConfig.BATCH_SIZE_CONFIG), batchLimits.applyAsInt(partition.topic()));
+            writes.put(
+                    partition,
+                    new PartitionWrite(partition, encoder.encodeBatches(spans, transaction, maxBatchBytes, nowMs)));
+        });
+        return writes;
     }
 
-    /** Routes a transaction's records to the encoders of their partitions. */
-    private final class TransactionEncoder {
-        private final ProducerEpoch transaction;
-        private final long nowMs = System.currentTimeMillis();
-        private final Map<TopicPartition, BatchEncoder> encoders = new LinkedHashMap<>();
-
-        TransactionEncoder(ProducerEpoch transaction) {
-            this.transaction = transaction;
+    /** Returns the offsets of {@code records}, which are the last of their partitions in {@code writes}. */
+    private static long[] findLastOffsets(
+            List<ProducerRecord<byte[], byte[]>> records, Map<TopicPartition, PartitionWrite> writes) {
+        long[] offsets = new long[records.size()];
+        Map<TopicPartition, Integer> distancesFromEnd = new HashMap<>();
+        for (int index = offsets.length - 1; index >= 0; index--) {
+            TopicPartition partition = new TopicPartition(
+                    records.get(index).topic(), records.get(index).partition());
+            PartitionWrite write = Objects.requireNonNull(writes.get(partition));
+            offsets[index] = write.getOffset(write.recordCount - distancesFromEnd.merge(partition, 1, Integer::sum));
         }
-
-        int addRecord(ProducerRecord<byte[], byte[]> record) {
-            TopicPartition partition = getPartition(record);
-            BatchEncoder encoder = encoders.get(partition);
-            if (encoder == null) {
-                connections.addTopic(record.topic());
-                encoder = new BatchEncoder(
-                        transaction,
-                        compression,
-                        Math.min(
-                                config.getInt(ProducerConfig.BATCH_SIZE_CONFIG),
-                                batchLimits.applyAsInt(record.topic())));
-                encoders.put(partition, encoder);
-            }
-            return encoder.addRecord(
-                    record.timestamp() == null ? nowMs : record.timestamp(),
-                    record.key(),
-                    record.value(),
-                    record.headers().toArray());
-        }
-
-        Map<TopicPartition, PartitionWrite> finish() {
-            Map<TopicPartition, PartitionWrite> writes = new LinkedHashMap<>();
-            encoders.forEach(
-                    (partition, encoder) -> writes.put(partition, new PartitionWrite(partition, encoder.finish())));
-            return writes;
-        }
+        return offsets;
     }
 }

@@ -2,12 +2,14 @@ package dev.attest.log.kafka.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.log.PackedRecords;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -19,28 +21,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Kafka's own decoder is the reference. */
 class BatchEncoderTest {
     private static final int MAX_BATCH_BYTES = 20_000;
+    private static final long NOW_MS = 1_234;
+    private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
 
     private final Random random = new Random(1);
 
     @ParameterizedTest
     @ValueSource(strings = {"none", "lz4", "zstd", "gzip", "snappy"})
     void batchesDecodeToTheSameRecords(String codec) {
-        BatchEncoder encoder = new BatchEncoder(
-                new ProducerEpoch(7, (short) 3), Compression.of(codec).build(), MAX_BATCH_BYTES);
+        BatchEncoder encoder = new BatchEncoder(Compression.of(codec).build());
+        checkPartition(encoder, codec);
+        checkPartition(encoder, codec);
+    }
+
+    private void checkPartition(BatchEncoder encoder, String codec) {
+        PackedRecords packed = new PackedRecords();
         List<SimpleRecord> expected = new ArrayList<>();
         for (int sequence = 0; sequence < 1_000; sequence++) {
-            long timestampMs = (random.nextLong() & Long.MAX_VALUE) >>> random.nextInt(64);
+            long timestampMs = sequence % 100 == 0 ? -1 : (random.nextLong() & Long.MAX_VALUE) >>> random.nextInt(64);
             byte[] key = createBytes(6);
             byte[] value = createBytes(16);
             Header[] headers = IntStream.range(0, random.nextInt(3))
                     .mapToObj(i -> new RecordHeader("h\u00e9ader" + i, createBytes(8)))
                     .toArray(Header[]::new);
-            assertThat(encoder.addRecord(timestampMs, key, value, headers)).isEqualTo(sequence);
-            expected.add(new SimpleRecord(timestampMs, key, value, headers));
+            packed.addRecord(PARTITION.topic(), PARTITION.partition(), timestampMs, key, value, headers);
+            expected.add(new SimpleRecord(timestampMs < 0 ? NOW_MS : timestampMs, key, value, headers));
         }
         List<SimpleRecord> decoded = new ArrayList<>();
         Set<String> codecs = new HashSet<>();
-        for (BatchEncoder.Batch encoded : encoder.finish()) {
+        for (BatchEncoder.Batch encoded : encoder.encodeBatches(
+                packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), MAX_BATCH_BYTES, NOW_MS)) {
             assertThat(encoded.records().batches()).hasSize(1);
             RecordBatch batch = encoded.records().batches().iterator().next();
             batch.ensureValid();
@@ -50,6 +60,7 @@ class BatchEncoderTest {
                 decoded.add(new SimpleRecord(record));
             });
             assertThat(encoded.baseSequence()).isEqualTo(firstIndex);
+            assertThat(encoded.recordCount()).isEqualTo(decoded.size() - firstIndex);
             assertThat(batch.lastSequence()).isEqualTo(decoded.size() - 1);
             assertThat(batch.maxTimestamp())
                     .isEqualTo(decoded.subList(firstIndex, decoded.size()).stream()

@@ -1,13 +1,16 @@
-package dev.attest.execution;
+package dev.attest.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,43 @@ class PackedRecordsTest {
         }
     }
 
+    @Test
+    void groupsConcatenatedRecordsByPartitionInOrder() {
+        PackedRecords first = new PackedRecords();
+        PackedRecords second = new PackedRecords();
+        SplittableRandom random = new SplittableRandom(1);
+        Map<TopicPartition, List<Long>> expected = new HashMap<>();
+        List<ProducerRecord<byte[], byte[]>> unpacked = new ArrayList<>();
+        for (long timestampMs = 0; timestampMs < 3_000; timestampMs++) {
+            TopicPartition partition =
+                    new TopicPartition("topic-" + (timestampMs / 1_000 + random.nextInt(2)) % 3, random.nextInt(2));
+            expected.computeIfAbsent(partition, absent -> new ArrayList<>()).add(timestampMs);
+            if (timestampMs / 1_000 == 1) {
+                unpacked.add(new ProducerRecord<>(
+                        partition.topic(), partition.partition(), timestampMs, null, createBytes(random)));
+            } else {
+                (timestampMs < 1_000 ? first : second)
+                        .addRecord(
+                                partition.topic(),
+                                partition.partition(),
+                                timestampMs,
+                                null,
+                                createBytes(random),
+                                new Header[0]);
+            }
+        }
+        PackedRecords all = PackedRecords.concatenate(List.of(first, unpacked, second));
+        Map<TopicPartition, List<Long>> actual = new HashMap<>();
+        all.groupByPartition().forEach((partition, spans) -> {
+            List<Long> timestamps = new ArrayList<>();
+            spans.forEach(
+                    span -> span.visitRecords((timestampMs, array, start, length) -> timestamps.add(timestampMs)));
+            actual.put(partition, timestamps);
+        });
+        assertThat(all.size()).isEqualTo(3_000);
+        assertThat(actual).isEqualTo(expected);
+    }
+
     private static String addRandomRecord(PackedRecords packed, SplittableRandom random) {
         String topic = "topic-" + random.nextInt(3);
         int partition = random.nextInt(2048);
@@ -44,10 +84,7 @@ class PackedRecordsTest {
         byte[] value = createBytes(random);
         Header[] headers =
                 random.nextBoolean() ? new Header[0] : new Header[] {new RecordHeader("é", createBytes(random))};
-        long contentBytes = StagedOutputs.getLength(key)
-                + StagedOutputs.getLength(value)
-                + (headers.length == 0 ? 0 : 10 + StagedOutputs.getLength(headers[0].value()));
-        packed.addRecord(topic, partition, timestampMs, key, value, headers, (int) contentBytes);
+        packed.addRecord(topic, partition, timestampMs, key, value, headers);
         return describeRecord(new ProducerRecord<>(
                 topic, partition, timestampMs < 0 ? null : timestampMs, key, value, List.of(headers)));
     }

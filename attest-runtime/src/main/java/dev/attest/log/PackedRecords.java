@@ -1,0 +1,162 @@
+package dev.attest.log;
+
+import java.nio.ByteBuffer;
+import java.util.AbstractCollection;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Output records, copied into a few byte arrays. Records wait for up to a commit interval, and as five objects each they
+ * cost more to collect than to produce (journal/throughput.md).
+ */
+public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[], byte[]>> {
+    /** The two length prefixes of a header, at most. */
+    private static final int HEADER_OVERHEAD_BYTES = 10;
+
+    private static final int MIN_CHUNK_BYTES = 512;
+    private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+    /** Records up to the position of {@code buffer}, and the list that their topic indexes refer to. */
+    private record Chunk(ByteBuffer buffer, List<String> topics) {}
+
+    private final List<String> topics = new ArrayList<>(1);
+    private final List<Chunk> chunks = new ArrayList<>();
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private int recordCount;
+    private long packedBytes;
+    private int markedChunkCount;
+    private int markedPosition;
+    private int markedRecordCount;
+    private long markedBytes;
+
+    /**
+     * Returns the records of all {@code sources} in order, for reading only. It shares the arrays of each source that is
+     * already packed, which must not change afterwards. Each record names its partition.
+     */
+    public static PackedRecords concatenate(List<? extends Iterable<ProducerRecord<byte[], byte[]>>> sources) {
+        PackedRecords result = new PackedRecords();
+        for (Iterable<ProducerRecord<byte[], byte[]>> source : sources) {
+            PackedRecords packed = source instanceof PackedRecords records ? records : packRecords(source);
+            result.chunks.addAll(packed.chunks);
+            result.recordCount += packed.recordCount;
+        }
+        return result;
+    }
+
+    /** Returns the size of the key, the value and the headers, as record size limits count it. */
+    public static long computeContentBytes(byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
+        long contentBytes = getLength(key) + getLength(value);
+        for (Header header : headers) {
+            contentBytes += HEADER_OVERHEAD_BYTES + Utils.utf8Length(header.key()) + getLength(header.value());
+        }
+        return contentBytes;
+    }
+
+    public static long getLength(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
+    }
+
+    /** A negative {@code timestampMs}, which Kafka cannot store, becomes the time of sending. */
+    public void addRecord(
+            String topic,
+            int partition,
+            long timestampMs,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            Header[] headers) {
+        int topicIndex = topics.indexOf(topic);
+        if (topicIndex < 0) {
+            topicIndex = topics.size();
+            topics.add(topic);
+        }
+        int maxRecordBytes = Math.toIntExact(RecordSpan.MAX_OVERHEAD_BYTES + computeContentBytes(key, value, headers));
+        if (buffer.remaining() < maxRecordBytes) {
+            int chunkBytes = (int) Math.min(MAX_CHUNK_BYTES, Math.max(MIN_CHUNK_BYTES, packedBytes));
+            buffer = ByteBuffer.allocate(Math.max(maxRecordBytes, chunkBytes));
+            chunks.add(new Chunk(buffer, topics));
+        }
+        RecordSpan.writeRecord(buffer, topicIndex, partition, timestampMs, key, value, headers);
+        recordCount++;
+        packedBytes += maxRecordBytes;
+    }
+
+    /** Makes the records so far safe from {@link #discardUnmarked}. */
+    public void markRecords() {
+        markedChunkCount = chunks.size();
+        markedPosition = buffer.position();
+        markedRecordCount = recordCount;
+        markedBytes = packedBytes;
+    }
+
+    public boolean hasUnmarkedRecords() {
+        return recordCount > markedRecordCount;
+    }
+
+    public void discardUnmarked() {
+        chunks.subList(markedChunkCount, chunks.size()).clear();
+        buffer = chunks.isEmpty()
+                ? ByteBuffer.allocate(0)
+                : chunks.get(markedChunkCount - 1).buffer().position(markedPosition);
+        recordCount = markedRecordCount;
+        packedBytes = markedBytes;
+    }
+
+    public long getMarkedBytes() {
+        return markedBytes;
+    }
+
+    /** Returns each partition's records in order, without copying them. */
+    public Map<TopicPartition, List<RecordSpan>> groupByPartition() {
+        Map<TopicPartition, List<RecordSpan>> groups = new LinkedHashMap<>();
+        visitSpans(span -> groups.computeIfAbsent(span.getPartition(), absent -> new ArrayList<>())
+                .add(span));
+        return groups;
+    }
+
+    @Override
+    public int size() {
+        return recordCount;
+    }
+
+    /** Decodes all records at once. */
+    @Override
+    public Iterator<ProducerRecord<byte[], byte[]>> iterator() {
+        List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(recordCount);
+        visitSpans(span -> span.decodeRecords(records));
+        return List.copyOf(records).iterator();
+    }
+
+    private void visitSpans(Consumer<RecordSpan> visitor) {
+        for (Chunk chunk : chunks) {
+            for (int start = 0; start < chunk.buffer().position(); ) {
+                RecordSpan span = new RecordSpan(chunk.buffer(), start, chunk.topics());
+                visitor.accept(span);
+                start = span.getEnd();
+            }
+        }
+    }
+
+    private static PackedRecords packRecords(Iterable<ProducerRecord<byte[], byte[]>> records) {
+        PackedRecords packed = new PackedRecords();
+        for (ProducerRecord<byte[], byte[]> record : records) {
+            packed.addRecord(
+                    record.topic(),
+                    record.partition(),
+                    Objects.requireNonNullElse(record.timestamp(), -1L),
+                    record.key(),
+                    record.value(),
+                    record.headers().toArray());
+        }
+        return packed;
+    }
+}

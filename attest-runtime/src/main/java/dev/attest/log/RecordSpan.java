@@ -1,0 +1,130 @@
+package dev.attest.log;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive packed records of one partition. A record's content is its key, value and headers as a Kafka record batch
+ * holds them, so that encoding a batch copies it unchanged.
+ *
+ * <pre>
+ * record: topic index (4), partition (4), timestamp (8), content length (4), content
+ * </pre>
+ */
+public final class RecordSpan {
+    /** The fixed fields, and the varints of the key length, the value length and the header count at their longest. */
+    static final int MAX_OVERHEAD_BYTES = 35;
+
+    private static final int TIMESTAMP_OFFSET = 8;
+    private static final int LENGTH_OFFSET = 16;
+    private static final int CONTENT_OFFSET = 20;
+    private static final int NULL_LENGTH = -1;
+
+    /** Receives one record. A negative {@code timestampMs} stands for the time of sending. */
+    public interface Visitor {
+        void visitRecord(long timestampMs, byte[] array, int contentStart, int contentLength);
+    }
+
+    private final TopicPartition partition;
+    private final ByteBuffer chunk;
+    private final int start;
+    private final int end;
+
+    /** The span at index {@code start} of {@code chunk}, whose records end at its position. */
+    RecordSpan(ByteBuffer chunk, int start, List<String> topics) {
+        this.chunk = chunk;
+        this.start = start;
+        partition = new TopicPartition(topics.get(chunk.getInt(start)), chunk.getInt(start + Integer.BYTES));
+        long topicAndPartition = chunk.getLong(start);
+        int index = start;
+        while (index < chunk.position() && chunk.getLong(index) == topicAndPartition) {
+            index += CONTENT_OFFSET + chunk.getInt(index + LENGTH_OFFSET);
+        }
+        end = index;
+    }
+
+    static void writeRecord(
+            ByteBuffer chunk,
+            int topicIndex,
+            int partition,
+            long timestampMs,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            Header[] headers) {
+        int start = chunk.position();
+        chunk.putInt(topicIndex).putInt(partition).putLong(timestampMs).putInt(0);
+        writeField(key, chunk);
+        writeField(value, chunk);
+        ByteUtils.writeVarint(headers.length, chunk);
+        for (Header header : headers) {
+            writeField(Utils.utf8(header.key()), chunk);
+            writeField(header.value(), chunk);
+        }
+        chunk.putInt(start + LENGTH_OFFSET, chunk.position() - start - CONTENT_OFFSET);
+    }
+
+    TopicPartition getPartition() {
+        return partition;
+    }
+
+    int getEnd() {
+        return end;
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // PackedRecords allocates each chunk.
+    public void visitRecords(Visitor visitor) {
+        for (int index = start; index < end; ) {
+            int contentLength = chunk.getInt(index + LENGTH_OFFSET);
+            visitor.visitRecord(
+                    chunk.getLong(index + TIMESTAMP_OFFSET), chunk.array(), index + CONTENT_OFFSET, contentLength);
+            index += CONTENT_OFFSET + contentLength;
+        }
+    }
+
+    void decodeRecords(List<ProducerRecord<byte[], byte[]>> target) {
+        visitRecords((timestampMs, array, contentStart, contentLength) -> {
+            ByteBuffer content = ByteBuffer.wrap(array, contentStart, contentLength);
+            target.add(new ProducerRecord<>(
+                    partition.topic(),
+                    partition.partition(),
+                    timestampMs < 0 ? null : timestampMs,
+                    readField(content),
+                    readField(content),
+                    readHeaders(content)));
+        });
+    }
+
+    private static void writeField(byte @Nullable [] bytes, ByteBuffer chunk) {
+        ByteUtils.writeVarint(bytes == null ? NULL_LENGTH : bytes.length, chunk);
+        if (bytes != null) {
+            chunk.put(bytes);
+        }
+    }
+
+    private static byte @Nullable [] readField(ByteBuffer content) {
+        int length = ByteUtils.readVarint(content);
+        if (length == NULL_LENGTH) {
+            return null;
+        }
+        byte[] bytes = new byte[length];
+        content.get(bytes);
+        return bytes;
+    }
+
+    private static List<Header> readHeaders(ByteBuffer content) {
+        List<Header> headers = new ArrayList<>();
+        for (int count = ByteUtils.readVarint(content); count > 0; count--) {
+            headers.add(new RecordHeader(Utils.utf8(Objects.requireNonNull(readField(content))), readField(content)));
+        }
+        return headers;
+    }
+}
