@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class UncommittedLayers implements KeyValueBuffer {
     private final CommittedEntries committed;
     private final VersionLog log;
+    private final KeyPrefetcher prefetcher;
     private long sealedEnd;
     private SweepState sealedState;
 
@@ -37,6 +38,7 @@ final class UncommittedLayers implements KeyValueBuffer {
     UncommittedLayers(CommittedEntries committed, SweepState state) {
         this.committed = committed;
         log = committed.log;
+        prefetcher = new KeyPrefetcher(committed.index);
         sealedEnd = log.getTail();
         sealedState = state;
         openState = state.copy();
@@ -50,7 +52,7 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     @Override
     public void prefetch(byte[] key) {
-        committed.index.announceKey(Entries.hashKey(key));
+        prefetcher.announceKey(Entries.hashKey(key));
     }
 
     @Override
@@ -161,6 +163,7 @@ final class UncommittedLayers implements KeyValueBuffer {
     /** Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary. */
     private void loadVersion(byte[] key) {
         requireOpen();
+        prefetcher.prepareLookup();
         long keyHash = Entries.hashKey(key);
         long address = committed.index.findVersion(key, 0, key.length, keyHash);
         if (address == VersionLog.NONE) {

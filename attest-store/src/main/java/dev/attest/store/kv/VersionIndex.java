@@ -8,21 +8,12 @@ final class VersionIndex {
     private static final int MIN_SLOT_COUNT = 16;
     private static final long ADDRESS_MASK = 0xFFFFFFFFL;
     private static final long DEAD_ADDRESS = 1;
-    private static final int PREFETCH_BATCH_SIZE = 32;
 
     private final VersionLog log;
     private final long multiplier;
     private long[] slots = new long[MIN_SLOT_COUNT];
     private int usedCount;
     private long base;
-
-    /** The tags of the announced keys, which loading replaces with the addresses of their versions. */
-    private final long[] announced = new long[PREFETCH_BATCH_SIZE];
-
-    private int announcedCount;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
-    private long loadedSum;
 
     VersionIndex(VersionLog log, long seed) {
         this.log = log;
@@ -47,35 +38,32 @@ final class VersionIndex {
         return VersionLog.NONE;
     }
 
-    /** Loads the slot and the version of each full batch of keys into the CPU cache. Changes no result. */
-    void announceKey(long keyHash) {
-        announced[announcedCount++] = computeTag(keyHash);
-        if (announcedCount == PREFETCH_BATCH_SIZE) {
-            announcedCount = 0;
-            loadAnnouncedVersions();
-        }
-    }
-
-    /** No load or branch of the first and the last loop depends on a loaded value, so their cache misses overlap. */
-    private void loadAnnouncedVersions() {
+    /**
+     * Loads the slots and the versions of some keys into the CPU cache, and overwrites their hashes. No load or branch of
+     * the first and the last loop depends on a loaded value, so their cache misses overlap.
+     *
+     * @return a sum of loaded values, which the caller must store
+     */
+    long loadVersions(long[] keyHashes, int from, int to) {
         long sum = 0;
-        for (long tag : announced) {
-            sum += slots[computeFirstIndex(tag)];
+        for (int position = from; position < to; position++) {
+            sum += slots[computeFirstIndex(computeTag(keyHashes[position]))];
         }
-        int foundCount = 0;
-        for (long tag : announced) {
+        int foundEnd = from;
+        for (int position = from; position < to; position++) {
+            long tag = computeTag(keyHashes[position]);
             int index = computeFirstIndex(tag);
             while (slots[index] != 0 && (slots[index] & ~ADDRESS_MASK) != tag) {
                 index = computeNextIndex(index);
             }
             if (isLive(slots[index])) {
-                announced[foundCount++] = base + (slots[index] & ADDRESS_MASK);
+                keyHashes[foundEnd++] = base + (slots[index] & ADDRESS_MASK);
             }
         }
-        for (int index = 0; index < foundCount; index++) {
-            sum += log.getValueLength(announced[index]);
+        for (int position = from; position < foundEnd; position++) {
+            sum += log.loadVersionStart(keyHashes[position]);
         }
-        loadedSum = sum;
+        return sum;
     }
 
     /** Changes the result of {@link #findVersion} from {@code current} to {@code next}; either can be none. */

@@ -29,6 +29,7 @@ final class VersionLog {
     private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
     private static final int PADDING = -1;
     private static final int HEADER_BYTES = 12;
+    private static final int SMALL_VERSION_BYTES = 48;
     private static final int SEGMENT_BITS = 14;
     private static final int SEGMENT_BYTES = 1 << SEGMENT_BITS;
     private static final int MAX_ENTRY_BYTES = 128 << 20;
@@ -145,6 +146,13 @@ final class VersionLog {
     /** Returns -1 for a tombstone. */
     int getValueLength(long address) {
         return Bytes.getInt(getSegment(address), getOffset(address) + 4);
+    }
+
+    /** Loads the two cache lines that a small version can span, and returns a sum of loaded values. */
+    int loadVersionStart(long address) {
+        byte[] segment = getSegment(address);
+        return segment[getOffset(address)]
+                + segment[Math.min(getOffset(address) + SMALL_VERSION_BYTES, SEGMENT_BYTES) - 1];
     }
 
     long hashKey(long address) {
