@@ -27,7 +27,17 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
     private static final int MAX_CHUNK_BYTES = 64 << 10;
 
     /** Records up to the position of {@code buffer}, and the list that their topic indexes refer to. */
-    private record Chunk(ByteBuffer buffer, List<String> topics) {}
+    private static final class Chunk {
+        final ByteBuffer buffer;
+        final List<String> topics;
+        /** False if all records have one topic and partition, which saves a pass over memory that is not cached. */
+        boolean isMixed;
+
+        Chunk(ByteBuffer buffer, List<String> topics) {
+            this.buffer = buffer;
+            this.topics = topics;
+        }
+    }
 
     private final List<String> topics = new ArrayList<>(1);
     private final List<Chunk> chunks = new ArrayList<>();
@@ -86,6 +96,9 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
             chunks.add(new Chunk(buffer, topics));
         }
         RecordSpan.writeRecord(buffer, topicIndex, partition, timestampMs, key, value, headers);
+        if (!RecordSpan.startsWithPartition(buffer, topicIndex, partition)) {
+            chunks.get(chunks.size() - 1).isMixed = true;
+        }
         recordCount++;
         packedBytes += maxRecordBytes;
     }
@@ -106,7 +119,7 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
         chunks.subList(markedChunkCount, chunks.size()).clear();
         buffer = chunks.isEmpty()
                 ? ByteBuffer.allocate(0)
-                : chunks.get(markedChunkCount - 1).buffer().position(markedPosition);
+                : chunks.get(markedChunkCount - 1).buffer.position(markedPosition);
         recordCount = markedRecordCount;
         packedBytes = markedBytes;
     }
@@ -138,8 +151,8 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
 
     private void visitSpans(Consumer<RecordSpan> visitor) {
         for (Chunk chunk : chunks) {
-            for (int start = 0; start < chunk.buffer().position(); ) {
-                RecordSpan span = new RecordSpan(chunk.buffer(), start, chunk.topics());
+            for (int start = 0; start < chunk.buffer.position(); ) {
+                RecordSpan span = new RecordSpan(chunk.buffer, start, chunk.topics, chunk.isMixed);
                 visitor.accept(span);
                 start = span.getEnd();
             }

@@ -40,16 +40,20 @@ public final class RecordSpan {
     private final int end;
 
     /** The span at index {@code start} of {@code chunk}, whose records end at its position. */
-    RecordSpan(ByteBuffer chunk, int start, List<String> topics) {
+    RecordSpan(ByteBuffer chunk, int start, List<String> topics, boolean isMixed) {
         this.chunk = chunk;
         this.start = start;
         partition = new TopicPartition(topics.get(chunk.getInt(start)), chunk.getInt(start + Integer.BYTES));
         long topicAndPartition = chunk.getLong(start);
-        int index = start;
+        int index = isMixed ? start : chunk.position();
         while (index < chunk.position() && chunk.getLong(index) == topicAndPartition) {
             index += CONTENT_OFFSET + chunk.getInt(index + LENGTH_OFFSET);
         }
         end = index;
+    }
+
+    static boolean startsWithPartition(ByteBuffer chunk, int topicIndex, int partition) {
+        return chunk.getInt(0) == topicIndex && chunk.getInt(Integer.BYTES) == partition;
     }
 
     static void writeRecord(
