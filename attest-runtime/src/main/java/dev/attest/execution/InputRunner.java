@@ -28,6 +28,9 @@ final class InputRunner<K, V> {
 
     private @Nullable Processor<K, V> processor;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
+    private long loadedSum;
+
     InputRunner(
             Application.InputBinding<K, V> binding,
             String topic,
@@ -83,11 +86,9 @@ final class InputRunner<K, V> {
     private void prepareGroup(Processor<K, V> current) {
         Deserializer<K> keys = binding.topic().keySerde().deserializer();
         Deserializer<V> values = binding.topic().valueSerde().deserializer();
-        int recordCount = Math.min(queue.size(), MAX_GROUP_RECORDS);
-        long groupBytes = 0;
-        for (int index = 0; index < recordCount && groupBytes < MAX_GROUP_BYTES; index++) {
+        int recordCount = loadGroup();
+        for (int index = 0; index < recordCount; index++) {
             ConsumerRecord<byte[], byte[]> source = queue.peek(index);
-            groupBytes += PackedRecords.getLength(source.value());
             try {
                 InputRecord<K, V> record = InputRecord.deserialize(source, keys, values);
                 current.prefetch(record);
@@ -97,6 +98,28 @@ final class InputRunner<K, V> {
                 prepared.addLast(cause);
             }
         }
+    }
+
+    /**
+     * Returns the size of the next group, and loads its records into the CPU cache. Another thread decoded them, and in
+     * a loop this short the cache misses of many records overlap.
+     */
+    private int loadGroup() {
+        int maxCount = Math.min(queue.size(), MAX_GROUP_RECORDS);
+        int recordCount = 0;
+        long groupBytes = 0;
+        long sum = 0;
+        while (recordCount < maxCount && groupBytes < MAX_GROUP_BYTES) {
+            ConsumerRecord<byte[], byte[]> source = queue.peek(recordCount++);
+            byte[] value = source.value();
+            groupBytes += PackedRecords.getLength(value);
+            sum += PackedRecords.getLength(source.key())
+                    + source.timestamp()
+                    + source.headers().toArray().length;
+            sum += value == null || value.length == 0 ? 0 : value[value.length / 2] + value[value.length - 1];
+        }
+        loadedSum = sum;
+        return recordCount;
     }
 
     @SuppressWarnings("unchecked") // prepareGroup() adds no other InputRecord.
