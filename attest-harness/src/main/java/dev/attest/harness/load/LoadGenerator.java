@@ -164,7 +164,9 @@ public final class LoadGenerator implements AutoCloseable {
         Map<String, Object> properties = new HashMap<>();
         properties.put("linger.ms", isRateLimited ? 5 : 50);
         properties.put("batch.size", isRateLimited ? 16 << 10 : 128 << 10);
-        properties.put("buffer.memory", 64L << 20);
+        // Each partition holds a whole batch, so thousands of partitions need far more than the default.
+        properties.put(
+                "buffer.memory", Math.max(64L << 20, Runtime.getRuntime().maxMemory() / 4 / settings.threadCount));
         properties.put("max.request.size", 8 << 20);
         properties.put("retry.backoff.ms", 10);
         properties.put("retry.backoff.max.ms", 100);
