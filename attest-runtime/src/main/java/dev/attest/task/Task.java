@@ -95,6 +95,10 @@ public final class Task {
         return phase instanceof Closed;
     }
 
+    public boolean isRunning() {
+        return phase instanceof Running;
+    }
+
     /** Returns whether the task has released its claim and closed its files. */
     public boolean isClosed() {
         return phase instanceof Closed && !copy.isOpen();

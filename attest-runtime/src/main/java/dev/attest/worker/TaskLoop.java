@@ -23,6 +23,9 @@ final class TaskLoop extends Loop implements TaskHost {
     /** About two milliseconds of applying. */
     private static final long RESTORE_BYTES_PER_STEP = 256 << 10;
 
+    /** Without a running task to delay, longer slices keep a task's keys in the CPU cache (journal/rebuild.md). */
+    private static final long UNSHARED_RESTORE_BYTES_PER_STEP = 4 << 20;
+
     private static final long OFFSET_PUBLISH_INTERVAL_MS = 1_000;
     /** Repairs a lost or expired copy of the offsets of idle tasks. */
     private static final long OFFSET_REPUBLISH_INTERVAL_MS = 15_000;
@@ -86,7 +89,7 @@ final class TaskLoop extends Loop implements TaskHost {
 
     /** Starts with another task each time, so that none is always last for the shared budgets. */
     private void stepTasks() {
-        restoreBudgetBytes = RESTORE_BYTES_PER_STEP;
+        restoreBudgetBytes = hasRunningTask() ? RESTORE_BYTES_PER_STEP : UNSHARED_RESTORE_BYTES_PER_STEP;
         int slotCount = slots.size();
         int nextFirstIndex = -1;
         for (int count = 0; count < slotCount; count++) {
@@ -102,6 +105,10 @@ final class TaskLoop extends Loop implements TaskHost {
             }
         }
         firstIndex = nextFirstIndex < 0 ? firstIndex : nextFirstIndex;
+    }
+
+    private boolean hasRunningTask() {
+        return slots.stream().anyMatch(slot -> slot.getTask().isRunning());
     }
 
     private void pollCommitter() {
