@@ -107,7 +107,7 @@ public final class AttestConfig {
                     0L,
                     atLeast(0),
                     MEDIUM,
-                    "Memory that the stores of all tasks share. 0 means half of the maximum heap size.")
+                    "Memory that the stores of all tasks share. 0 means 3/5 of the maximum heap size.")
             .define(
                     WRITE_BUFFER_BYTES,
                     LONG,
@@ -217,7 +217,7 @@ public final class AttestConfig {
 
     public long getMemoryBudgetBytes() {
         long budgetBytes = values.getLong(MEMORY_BUDGET_BYTES);
-        return budgetBytes > 0 ? budgetBytes : Runtime.getRuntime().maxMemory() / 2;
+        return budgetBytes > 0 ? budgetBytes : Runtime.getRuntime().maxMemory() / 5 * 3;
     }
 
     /** Returns -1 if the number comes from the first output topic. */
