@@ -13,6 +13,9 @@ import java.util.Objects;
  * The brokers, the load generator and the checker share the others.
  */
 public final class Testbed implements AutoCloseable {
+    /** With fewer IDs per window, event time would overtake the clock in a long run. */
+    private static final long MIN_LIVE_ID_COUNT = 100_000;
+
     private final Path directory;
     private final boolean isTemporary;
     private final Cores allCores = Cores.readAllowed();
@@ -20,6 +23,10 @@ public final class Testbed implements AutoCloseable {
     private final LocalCluster cluster;
 
     public Testbed(TestbedOptions options, int brokerCount, int workerCoreCount) throws IOException {
+        if (options.liveIdCount < MIN_LIVE_ID_COUNT) {
+            throw new IllegalArgumentException(
+                    "--live-ids is " + options.liveIdCount + "; expected at least " + MIN_LIVE_ID_COUNT);
+        }
         isTemporary = options.directory == null;
         directory = Files.createDirectories(
                         options.directory == null ? Files.createTempDirectory("attest-bench") : options.directory)

@@ -1,0 +1,26 @@
+package dev.attest.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BenchCommandTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            throughput --scenarios=fast              | --scenarios has 'fast'
+            throughput --systems=spark               | --systems has 'spark'
+            throughput --live-ids=0                  | --live-ids is 0
+            recovery --faults=flood                  | --faults has 'flood'
+            recovery --faults=kill-broker --brokers=1 | --brokers is 1
+            """)
+    void refusesBadOptionsBeforeStartingBrokers(String arguments, String expectedMessage) {
+        StringWriter errors = new StringWriter();
+        int exitCode =
+                BenchCommand.createCommandLine().setErr(new PrintWriter(errors)).execute(arguments.split(" "));
+        assertThat(exitCode).isEqualTo(2);
+        assertThat(errors.toString()).contains(expectedMessage);
+    }
+}
