@@ -78,6 +78,9 @@ final class RandomWorkload {
         NavigableMap<String, String> entries = current.getEntries(name);
         String key = drawKey();
         int choice = random.nextInt(100);
+        if (choice % 7 == 0) {
+            entries.keySet().stream().limit(choice).forEach(announced -> store.prefetch(ModelState.encode(announced)));
+        }
         if (choice < 25) {
             String value = Long.toString(random.nextLong(1000))
                     .repeat(random.nextInt(60) == 0 ? random.nextInt(7000) : random.nextInt(4));
