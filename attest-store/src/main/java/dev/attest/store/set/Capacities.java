@@ -7,6 +7,11 @@ final class Capacities {
 
     private Capacities() {}
 
+    /** Returns the expected size of a successor. It falls slowly, because a backlog reaches a task in bursts. */
+    static int predictSize(int size, int expectedSize) {
+        return Math.max(size, expectedSize - expectedSize / 4);
+    }
+
     /** Returns a capacity of at least {@code requiredSize}, on a series of few steps that ends at {@code expectedSize}. */
     static int chooseCapacity(int requiredSize, int expectedSize) {
         if (requiredSize > expectedSize) {

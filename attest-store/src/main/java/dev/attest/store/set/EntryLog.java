@@ -36,7 +36,8 @@ final class EntryLog {
 
     /** Returns an empty log that expects to hold as much as this one. */
     EntryLog createSuccessor() {
-        return new EntryLog(hasher, new KeyDictionary(keys.getKeyCount()), length + length / 16);
+        return new EntryLog(
+                hasher, keys.createSuccessor(), Capacities.predictSize(length + length / 16, expectedLength));
     }
 
     /** Appends an entry and returns its offset. */

@@ -21,8 +21,13 @@ final class KeyDictionary {
         this(0);
     }
 
-    KeyDictionary(int expectedKeyCount) {
+    private KeyDictionary(int expectedKeyCount) {
         this.expectedKeyCount = expectedKeyCount;
+    }
+
+    /** Returns an empty dictionary that expects to hold as much as this one. */
+    KeyDictionary createSuccessor() {
+        return new KeyDictionary(Capacities.predictSize(keyCount, expectedKeyCount));
     }
 
     int getKeyCount() {
@@ -67,6 +72,17 @@ final class KeyDictionary {
                 return code;
             }
         }
+    }
+
+    /** Loads the first candidates of some keys into the CPU cache. Returns a sum, which the caller must store. */
+    long loadKeys(long[] keyHashes, int from, int to) {
+        int mask = slots.length - 1;
+        long sum = 0;
+        for (int index = from; index < to; index++) {
+            int code = Math.max(0, slots[(int) keyHashes[index] & mask] - 1);
+            sum += hashes[code] + (offsets[code] < keys.getLength() ? keys.getArray()[offsets[code]] : 0);
+        }
+        return sum;
     }
 
     int findOrAddKey(long keyHash, byte[] array, int offset, int length) {

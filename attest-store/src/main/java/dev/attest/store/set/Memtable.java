@@ -39,7 +39,7 @@ final class Memtable {
 
     /** Returns an empty memtable that expects to hold as much as this one. */
     Memtable createSuccessor() {
-        return new Memtable(log.createSuccessor(), log.getEntryCount());
+        return new Memtable(log.createSuccessor(), Capacities.predictSize(log.getEntryCount(), expectedEntryCount));
     }
 
     EntryLog getLog() {
@@ -53,7 +53,7 @@ final class Memtable {
     void addPair(PairBatch pairs, int index, long stamp) {
         byte[] key = pairs.getKey(index);
         long hash = pairs.getHashes()[index];
-        int keyCode = log.getKeys().findOrAddKey(pairs.getKeyHash(index), key, 0, key.length);
+        int keyCode = log.getKeys().findOrAddKey(pairs.getKeyHashes()[index], key, 0, key.length);
         int offset = log.appendEntry(
                 hash, stamp, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
         if (indexedLength == offset && hasCapacity()) {
@@ -65,6 +65,18 @@ final class Memtable {
     /** Returns the newest stamp of a pair, or {@link SetState#NO_STAMP}. */
     long findStamp(PairBatch pairs, int index) {
         return updateIndex() ? searchGroups(pairs, index) : SetState.NO_STAMP;
+    }
+
+    /** Loads what looking up and adding the pairs from {@code from} up to {@code to} needs into the CPU cache. */
+    void loadPairs(PairBatch pairs, int from, int to) {
+        if (indexedLength > 0) {
+            long sum = log.getKeys().loadKeys(pairs.getKeyHashes(), from, to);
+            for (int index = from; index < to; index++) {
+                int group = getHomeGroup(pairs.getHashes()[index]);
+                sum += tags[group] + offsets[group * GROUP_SIZE];
+            }
+            loadedSum = sum;
+        }
     }
 
     /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */

@@ -82,8 +82,8 @@ final class PairBatch {
         return keys[index];
     }
 
-    long getKeyHash(int index) {
-        return keyHashes[index];
+    long[] getKeyHashes() {
+        return keyHashes;
     }
 
     long[] getHashes() {

@@ -11,6 +11,8 @@ final class SetBuffer implements WindowedSetBuffer {
     /** Bounds the memory of one probe, and the work that a commit in the middle of a batch discards. */
     private static final int MAX_PROBE_SIZE = 4096;
 
+    private static final int LOAD_CHUNK_SIZE = 32;
+
     private final SetTable table;
     private final PairHasher hasher;
     private final long windowSeconds;
@@ -62,6 +64,9 @@ final class SetBuffer implements WindowedSetBuffer {
             if (index >= probedCount) {
                 probedCount = Math.min(announced.getSize(), index + MAX_PROBE_SIZE);
                 probePairs(announced, index, probedCount);
+            }
+            if (index % LOAD_CHUNK_SIZE == 0) {
+                openLayer.loadPairs(announced, index, Math.min(announced.getSize(), index + LOAD_CHUNK_SIZE));
             }
         }
         long minStamp = state.getMinLiveStamp(streamTimeSeconds, windowSeconds);
