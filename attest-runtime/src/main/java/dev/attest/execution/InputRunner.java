@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class InputRunner<K, V> {
     private static final int MAX_GROUP_RECORDS = 512;
     private static final int MAX_GROUP_BYTES = 128 * 1024;
+    private static final int RELOAD_RECORDS = 32;
 
     private final Application.InputBinding<K, V> binding;
     private final String topic;
@@ -65,6 +66,8 @@ final class InputRunner<K, V> {
         Processor<K, V> current = getProcessor();
         if (prepared.isEmpty()) {
             prepareGroup(current);
+        } else if (prepared.size() % RELOAD_RECORDS == 0) {
+            reloadRecords();
         }
         ConsumerRecord<byte[], byte[]> source = queue.peek(0);
         Object outcome = prepared.removeFirst();
@@ -113,13 +116,28 @@ final class InputRunner<K, V> {
             ConsumerRecord<byte[], byte[]> source = queue.peek(recordCount++);
             byte[] value = source.value();
             groupBytes += PackedRecords.getLength(value);
-            sum += PackedRecords.getLength(source.key())
-                    + source.timestamp()
-                    + source.headers().toArray().length;
+            sum += loadRecord(source);
             sum += value == null || value.length == 0 ? 0 : value[value.length / 2] + value[value.length - 1];
         }
         loadedSum = sum;
         return recordCount;
+    }
+
+    /** The stores' lookups for a whole group evict its records from the CPU cache again. */
+    private void reloadRecords() {
+        long sum = 0;
+        for (int index = 0; index < RELOAD_RECORDS; index++) {
+            sum += loadRecord(queue.peek(index));
+        }
+        loadedSum = sum;
+    }
+
+    private static long loadRecord(ConsumerRecord<byte[], byte[]> source) {
+        byte[] key = source.key();
+        return (key == null || key.length == 0 ? 0 : key[key.length - 1])
+                + PackedRecords.getLength(source.value())
+                + source.timestamp()
+                + source.headers().toArray().length;
     }
 
     @SuppressWarnings("unchecked") // prepareGroup() adds no other InputRecord.
