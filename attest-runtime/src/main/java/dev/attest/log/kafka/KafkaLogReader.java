@@ -39,7 +39,7 @@ final class KafkaLogReader implements LogReader, Client {
      * cursor unpolled for some hundred milliseconds (journal/throughput.md).
      */
     private static final FetchQueues.Limits INPUT_LIMITS =
-            new FetchQueues.Limits(1 << 20, 8 << 20, Duration.ofSeconds(1));
+            new FetchQueues.Limits(256 << 10, 2 << 20, Duration.ofSeconds(1));
 
     private static final FetchQueues.Limits OTHER_LIMITS =
             new FetchQueues.Limits(3 << 20, 24 << 20, Duration.ofMillis(200));
