@@ -31,6 +31,7 @@ Three brokers and three workers on one busy machine, up to three faults at once.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 4.2.2, fenced by initialising the ID again | 2 | 9 min | 230 | 1,001,650 | 46,350 | 494 | 0 |
 | 4.4.0 | 3 | 11 min | 276 | 1,237,550 | 55,250 | 591 | 0 |
+| 4.2.2; two threads, 4 KiB batches | 4 | 14 min | 322 | 2,253,075 | 102,375 | 715 | 0 |
 
 No test had reached the last producer epoch, which a session does after 55 minutes at the default commit interval. `EpochExhaustionIT` ran 34,000 commits on each version: on 4.2.2 the writer took the new producer ID within its session, and on 4.4.0 the session was replaced after 32,000.
 
@@ -48,6 +49,7 @@ Killing all brokers takes the transaction coordinator down too, so the chaos tes
 
 - The test of a commit that arrives after the takeover passed without any fence: the broker's transaction timeout aborted it after 60 s. With a timeout of 15 minutes it fails without the fence.
 - The leak test bounded the total of descriptors and failed: 316 before 1,000 moves, 693 after. The growth was live runs, from about two to four per task, since each handover checkpoints. It now requires each open state file to exist, to be open once and to belong to the running worker, and bounds the other descriptors by 16 instead of 256. Those stayed at 130, threads at 40 or fewer, and the heap grew by 1 MB. It measures heap and direct buffers, not resident memory.
+- On two cores, the test of a dead job's transaction killed the worker before one task's first commit, and then expected that task to rebuild. It now commits first; the assertion is unchanged.
 
 ## Not covered
 

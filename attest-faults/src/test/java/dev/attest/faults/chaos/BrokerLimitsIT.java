@@ -68,8 +68,10 @@ class BrokerLimitsIT {
         try (PaymentsJob job = createJob("dead")) {
             job.setProperty("producer.transaction.timeout.ms", 5_000);
             ChildProcess worker = job.startWorker();
+            // A task without any commit has nothing to rebuild.
+            job.sendEvents(1_000);
+            job.checkResults();
             job.startLoad(load -> load.setRate(2500));
-            job.waitForRunningTasks(status -> true);
             Transactions transactions = new Transactions(cluster, job.getApplicationId());
             transactions.pauseInTransaction(worker, () -> transactions.hasUncommittedRecords("dead-changelog"));
             worker.kill();

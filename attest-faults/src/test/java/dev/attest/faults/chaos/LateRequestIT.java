@@ -40,7 +40,7 @@ class LateRequestIT {
     }
 
     @Test
-    void lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone() {
+    void lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone() throws InterruptedException {
         try (PaymentsJob job = createJob("late")) {
             ChildProcess worker = job.startWorker();
             job.startLoad(load -> load.setRate(2500));
@@ -50,14 +50,8 @@ class LateRequestIT {
             // The worker repeats the request on a new connection, and goes on.
             job.checkResults();
 
-            // A later transaction writes to one broker of two.
-            ProxyRule lateWrite = brokers.proxy()
-                    .addRule(
-                            Action.HOLD_REQUEST,
-                            selectRequests(ApiKeys.PRODUCE).and(request -> request.brokerId() == 0));
-            waitForMatch(lateWrite);
             Transactions transactions = new Transactions(brokers.cluster(), job.getApplicationId());
-            waitUntil("half of a transaction", () -> transactions.hasUncommittedRecords(job.getOutputTopic()));
+            ProxyRule lateWrite = holdHalfOfATransaction(transactions, job.getOutputTopic());
             worker.kill();
             releaseAndRequireRefusal(lateCommit);
             assertThat(transactions.hasUncommittedRecords(job.getOutputTopic())).isTrue();
@@ -146,6 +140,25 @@ class LateRequestIT {
         // Only a fence can end an open transaction within a test.
         job.setProperty("producer.transaction.timeout.ms", 900_000);
         return job;
+    }
+
+    /** Holds the writes to broker 0 of a transaction that has also written output to broker 1. */
+    private static ProxyRule holdHalfOfATransaction(Transactions transactions, String outputTopic)
+            throws InterruptedException {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            ProxyRule writes = brokers.proxy()
+                    .addRule(
+                            Action.HOLD_REQUEST,
+                            selectRequests(ApiKeys.PRODUCE).and(request -> request.brokerId() == 0));
+            waitForMatch(writes);
+            // Lets the markers of the previous transaction arrive.
+            Thread.sleep(1_000);
+            if (transactions.hasUncommittedRecords(outputTopic)) {
+                return writes;
+            }
+            writes.close();
+        }
+        throw new AssertionError("no transaction wrote to both brokers");
     }
 
     private static Predicate<Request> selectRequests(ApiKeys apiKey) {
