@@ -25,6 +25,8 @@ None gave a wrong result. The first 1,000 seeds found no violation of the four p
 | Before the first truncation, a rebuild started at offset 0: 1,000 commits where 16 were needed | `EveryInputGetsItsResult`, 1 of 2,000 | Always start at the rebuild start |
 | A worker that waited for a slow disk was evicted as stalled. Its tasks overloaded the next worker, and placement never settled | `PlacementSettles`, 1 of 2,000 | Only a checkpoint that hangs is a stall. In 20 seeds of that configuration, 2 failed without the fix and none with it |
 | A worker that began to read heartbeats during a broker outage became coordinator, and evicted a peer for the stall that the outage had caused | A placement test, after a change to the simulated log reshuffled its seeds; then 9 of 450 seeds | No eviction before a coordinator has watched for a progress timeout: 0 of 450 |
+| After an unsafe setting at the first start was corrected, a task appended its barrier before the identity record had been written. If that worker then died, every later one took the changelog for a sign of a lost control topic | `HaltsOnlyOnDamage`, 3 of 29,109 | The fault ends only once the identity is registered. The first guess, that compaction had moved the identity past a reader's end offset, was wrong: the trace had no identity record at all |
+| A task without an owner was not given to the only worker left, for 5 minutes after that worker's disk had been full | `EveryInputGetsItsResult`, 1 of 29,109 | The last resort for a failed owner also covers an absent one |
 
 ## Holes found in the simulation
 

@@ -113,6 +113,10 @@ public final class LogMonitor {
             isRegistered = registration.poll(actual);
             newFault = registration.getFault();
         }
+        if (newFault == null && isStarted && registration.getRegistered() == null) {
+            // A barrier that preceded the first identity record would look like a lost control topic.
+            newFault = Objects.requireNonNullElse(fault, "this worker's identity is not registered yet");
+        }
         boolean hasChanged = publishFault(newFault);
         if (isRegistered && topicsRequest == null && checkedTicket < startedTicket) {
             checkedTicket = startedTicket;

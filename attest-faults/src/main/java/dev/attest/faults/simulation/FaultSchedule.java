@@ -31,6 +31,10 @@ final class FaultSchedule {
                 new NetworkFaults(environment, fleet, this),
                 new DiskFaults(environment, fleet, this),
                 new OperatorFaults(environment, fleet, this));
+        if (faults.contains(Fault.UNSAFE_SETTING) && scheduler.drawChance(0.3)) {
+            // A wrong setting is most likely at the first start.
+            injectors.operator().makeSettingUnsafe();
+        }
         scheduleFault(weighted, injectors);
     }
 

@@ -11,6 +11,7 @@ import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.FilesSurviveLogDamage;
 import dev.attest.faults.simulation.invariant.ForeignFilesAreKept;
 import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
+import dev.attest.faults.simulation.invariant.IdentityPrecedesClaims;
 import dev.attest.faults.simulation.invariant.IntactDiskIsNotRebuilt;
 import dev.attest.faults.simulation.invariant.OldInstanceNeverCommits;
 import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
@@ -115,6 +116,7 @@ public final class Simulation {
         recorder.addInvariant(new EvidenceIsTrue(history));
         recorder.addInvariant(new IntactDiskIsNotRebuilt(environment.cluster(), changelog));
         recorder.addInvariant(new ChangelogSufficesForRebuild(environment.cluster(), changelog));
+        recorder.addInvariant(new IdentityPrecedesClaims());
         recorder.addInvariant(new HaltsOnlyOnDamage());
         recorder.addInvariant(new FilesSurviveLogDamage());
         if (environment.workload() instanceof PaymentsWorkload payments) {

@@ -25,7 +25,7 @@ final class RebuildAssigner {
             if (worker == null) {
                 worker = selectWorker(draft.candidates, task);
             }
-            if (worker == null && task.owner != null && task.owner.hasFailed()) {
+            if (worker == null && (task.owner == null || task.owner.hasFailed())) {
                 // Every copy is blocked. An owner retries, and its disk may have recovered.
                 worker = draft.candidates.get(0);
             }

@@ -133,6 +133,18 @@ class PlannerTest {
     }
 
     @Test
+    void placesOwnerlessTaskOnBlockedCopyIfThereIsNoOther() {
+        ModelCluster cluster = startCluster(1, 1, 1, 0);
+        Worker worker = cluster.listAvailable().get(0);
+        worker.copies.put(0, new CopyReport(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
+        cluster.placements[0] = new Placement(0, null, List.of(), List.of());
+
+        cluster.applyPlan();
+
+        assertThat(cluster.placements[0].owner()).isEqualTo(worker.id);
+    }
+
+    @Test
     void keepsHaltedTaskInPlace() {
         ModelCluster cluster = startCluster(2, 1, 1, 0);
         Worker worker = cluster.listAvailable().get(0);
