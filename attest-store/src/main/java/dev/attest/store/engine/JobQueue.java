@@ -19,10 +19,12 @@ final class JobQueue {
 
     private long refillTimeMs = Long.MIN_VALUE;
 
-    JobQueue(Executor executor, int maxRunningCount, long bytesPerSecond) {
+    /** No job starts until {@code startDelayMs} after the first {@link #advanceTime}. */
+    JobQueue(Executor executor, int maxRunningCount, long bytesPerSecond, long startDelayMs) {
         this.executor = executor;
         this.maxRunningCount = maxRunningCount;
         this.bytesPerSecond = bytesPerSecond;
+        creditBytes = -(double) startDelayMs * bytesPerSecond / 1000;
     }
 
     void submitJob(BackgroundJob job, long costBytes) {
@@ -34,6 +36,9 @@ final class JobQueue {
 
     void advanceTime(long nowMs) {
         synchronized (this) {
+            if (refillTimeMs == Long.MIN_VALUE) {
+                refillTimeMs = nowMs;
+            }
             // Threads pass slightly different times; only a larger step back is a clock change.
             if (nowMs <= refillTimeMs && nowMs > refillTimeMs - 60_000) {
                 return;

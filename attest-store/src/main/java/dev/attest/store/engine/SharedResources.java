@@ -12,13 +12,17 @@ record SharedResources(
         TrackingExecutor executor,
         JobQueue merges,
         JobQueue scrubs) {
+    /** Merges and scrubbing wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
+    private static final int START_DELAY_DIVISOR = 6;
+
     static SharedResources create(FileSystem fileSystem, StoreOptions options, Executor executor) {
+        long startDelayMs = options.checkpointIntervalMs() / START_DELAY_DIVISOR;
         return new SharedResources(
                 fileSystem,
                 options,
                 SharedMemory.divideBudget(options.memoryBudgetBytes()),
                 new TrackingExecutor(executor),
-                new JobQueue(executor, options.maxConcurrentMerges(), options.backgroundBytesPerSecond()),
-                new JobQueue(executor, 1, options.scrubBytesPerSecond()));
+                new JobQueue(executor, options.maxConcurrentMerges(), options.backgroundBytesPerSecond(), startDelayMs),
+                new JobQueue(executor, 1, options.scrubBytesPerSecond(), startDelayMs));
     }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class JobQueueTest {
     private final ArrayDeque<Runnable> started = new ArrayDeque<>();
     private final List<Integer> finished = new ArrayList<>();
-    private final JobQueue queue = new JobQueue(started::add, 2, 1000);
+    private JobQueue queue = new JobQueue(started::add, 2, 1000, 0);
 
     @Test
     void limitsConcurrencyAndSkipsCancelledJobs() {
@@ -28,7 +28,7 @@ class JobQueueTest {
     @Test
     void largeJobDelaysTheNextByItsCost() {
         queue.advanceTime(0);
-        submitJob(0, 6000);
+        submitJob(0, 5000);
         submitJob(1, 1);
         queue.advanceTime(4900);
         runStartedJobs();
@@ -36,6 +36,17 @@ class JobQueueTest {
         queue.advanceTime(5000);
         runStartedJobs();
         assertThat(finished).containsExactly(0, 1);
+    }
+
+    @Test
+    void startsNoJobDuringTheStartDelay() {
+        queue = new JobQueue(started::add, 2, 1000, 3000);
+        queue.advanceTime(50_000);
+        submitJob(0, 1);
+        queue.advanceTime(52_900);
+        assertThat(started).isEmpty();
+        queue.advanceTime(53_000);
+        assertThat(started).hasSize(1);
     }
 
     private BackgroundJob submitJob(int index, long costBytes) {
