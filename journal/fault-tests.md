@@ -23,6 +23,8 @@ No run lost, repeated or reordered a result. Reading the code against Kafka's tr
 1. **An output that the broker refuses stopped every task of its thread.** Only the size was checked before sending. A null key on a compacted topic, or a timestamp beyond `message.timestamp.after.max.ms`, failed the shared transaction, and the next session repeated it. One payment without a key was enough if the output topic was compacted. `RefusedOutputIT` failed in three of four cases. Both are now bad records of their own task. Only a timestamp above the input's is compared with the clock, so a slow clock cannot reject an ordinary result.
 2. **A worker that kept pausing got its tasks back each time.** Quarantine followed only an eviction for lack of progress, not a failure verdict. With pauses of 4 s in every 6 s, 24 tasks made 800 moves in each 10 minutes of virtual time. With a quarantine from the second return, there were 13 in the first 10 minutes and none in the next 50.
 
+A third fault was in the local cluster. A run with seed 5 ended in its ninth round, without a violation, when a restarted broker found its port in use. The wait for the brokers tested each port by binding it, every 50 ms, which can collide with the broker's own bind. It now connects instead.
+
 ## Runs
 
 Three brokers and three workers on one busy machine, up to three faults at once. Each result was checked, and no disk was wiped.

@@ -2,6 +2,7 @@ package dev.attest.harness.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,7 +90,7 @@ public final class LocalCluster implements AutoCloseable {
         DescribeClusterOptions options = new DescribeClusterOptions().timeoutMs(1000);
         ClusterAdmin.waitUntil("the brokers in " + directory, () -> {
             brokers.forEach(ChildProcess::requireAlive);
-            return nodes.stream().noneMatch(node -> FreePorts.isFree(node.port()))
+            return nodes.stream().allMatch(node -> isListening(node.port()))
                     && ClusterAdmin.getResult(admin.describeCluster(options).nodes())
                                     .size()
                             == brokers.size();
@@ -133,6 +134,15 @@ public final class LocalCluster implements AutoCloseable {
         admin.close(Duration.ZERO);
         otherProcesses.forEach(ChildProcess::kill);
         brokers.forEach(ChildProcess::kill);
+    }
+
+    /** Connects, because a probe that binds {@code port} can take it from a broker that is starting. */
+    private static boolean isListening(int port) {
+        try (Socket unused = new Socket(HOST, port)) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static BrokerOptions expandPlaceholders(BrokerOptions options, int id, int port) {
