@@ -55,3 +55,45 @@ A backlog over 9 million merchants, when the key-value store still had one objec
 Serial costs least on one core, but hardly grows a heap that starts small. No collector kept pauses well below the 1 s
 failure timeout at an acceptable cost: the cause was millions of objects of medium lifetime, which the store and the
 commit path then replaced with large arrays.
+
+## On one pinned core
+
+The figures from here on are from a worker pinned to one core of the same machine, at a load average of 20 to 80, with
+one broker and 12 tasks. Identical runs differed by up to 1.7 times. Wall time equalled CPU time within 3%: a restart
+waits for nothing but the CPU. Results were timed, not checked.
+
+Of the first 2.2 s of samples, the compilers took 41%, lambda linkage 8%, class loading and linking 9%, picocli 6%,
+Kafka's registration of an MBean 4%, string concatenation 2% and the logger's date format 2%.
+
+| Change | Gain by itself |
+| --- | --- |
+| Tier 4 thresholds times 20 | First results after 3.3–4.8 s before, 2.2–3.6 s after (4 runs). C2 from 0.6–0.8 s to about 0.1 |
+| Tier 3 thresholds times 4, or 12; we chose 8 | C1 from 0.7–1.0 s to 0.5–0.7, or 0.4–0.6; the interpreter takes some of it back |
+| Both, on a backlog of 7 million events | C2 from 15.4 to 6.1 s, all threads from 56 to 44 s (one run, side by side) |
+| Checkpoints after half a second per task, from 5 to 30 s | Not timed alone. With 12 tasks the tail is 6 s instead of 30. A worker makes 2 checkpoints a second instead of 0.4 |
+| No merges or scrubbing in the first 5 s | Background threads took up to 2.1 s before the first results, and then up to 0.9 s |
+| `-XDstringConcat=inline` | Within the noise: Kafka's classes still link their own concatenations |
+
+| Stall after `kill -9`, s | Before | After |
+| --- | --- | --- |
+| 2,500 events/s, 50 million IDs, alternating pairs | 2.7, 3.4, 3.6, 4.2 | 1.9, 2.1, 2.7, 2.8 |
+
+The next series lack the delay of merges, except the last one. Their IDs have 4 bytes, so the filters have their real
+size and the files do not.
+
+| Series | Stall, s |
+| --- | --- |
+| 2,500 events/s, 50 million IDs | 3.1, 3.1, 3.5 |
+| The same, 200 million IDs, a minute later | 2.0, 2.5, 3.2 |
+| The same, with the state evicted from the page cache | 2.9, 3.3, 3.6 |
+| 25,000 events/s, 200 million IDs | 4.0, 4.2, 4.5, 7.0, 8.2 |
+| The same, with the delay of merges | 4.0, 5.2, 5.3 |
+
+A typical fast restart joins after 0.9 s, has its placement at 1.1 s, its last verdict at 1.6 s and results on every
+partition at 1.9 s.
+
+**Not solved: 25,000 events/s.** The worker replays up to 150,000 events and then processes a backlog of 50,000 or more,
+mostly before C2 has compiled either path. Also, the tasks that are verified last get no input for 1.5 s, apparently
+because the consumer first hands out what it holds for the others. `max.partition.fetch.bytes=49152` cut that gap to
+0.3–0.6 s and the stall to 3.2–3.7 s (2 runs). It was not adopted, because a limit below the producers' batch size
+should slow a backlog, and that was not measured.
