@@ -58,7 +58,9 @@ class StoreLifecycleTest {
     @Test
     void quietTaskCheckpointsByTimeAndNeverWritesUncommittedBytes() {
         SimulatedDisk disk = new SimulatedDisk(1);
-        try (StoreProcess process = new StoreProcess(disk, 1)) {
+        // A single task checkpoints after a sixth of the interval: 500 ms, or five calls of runMaintenance.
+        StoreOptions options = StoreOptions.forTests().withCheckpointIntervalMs(3000);
+        try (StoreProcess process = new StoreProcess(disk.mount(), options, 1)) {
             WriteBuffer buffer = process.store.openWriteBuffer(List.of(TOTALS));
             KeyValueBuffer totals = buffer.getKeyValueStore("totals");
             totals.put(new byte[1], ModelState.encode("value-committed"));
