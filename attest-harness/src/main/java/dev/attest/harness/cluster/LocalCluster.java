@@ -2,6 +2,7 @@ package dev.attest.harness.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,7 +139,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Connects, because a probe that binds {@code port} can take it from a broker that is starting. */
     private static boolean isListening(int port) {
-        try (Socket unused = new Socket(HOST, port)) {
+        try (Socket unused = new Socket(InetAddress.getAllByName(HOST)[0], port)) {
             return true;
         } catch (IOException e) {
             return false;
