@@ -77,9 +77,12 @@ final class Follower implements AutoCloseable {
         return appliedCount;
     }
 
-    /** Returns whether the copy is complete and at the last stable offset. Not proof that the log has ended. */
+    /** Returns whether the copy is complete, warm and at the last stable offset. Not proof that the log has ended. */
     boolean isCaughtUp() {
-        return getLag() == 0 && chain.isAnchored() && copy.open().isComplete();
+        return getLag() == 0
+                && chain.isAnchored()
+                && copy.open().isComplete()
+                && copy.open().isWarm();
     }
 
     /** Applies what has been fetched, within the host's restore budget. */

@@ -2,7 +2,7 @@ package dev.attest.task;
 
 /** The phases of a copy, as status output names them. */
 public enum PhaseName {
-    /** Follows the changelog without a claim, and has not reached its end yet. */
+    /** Follows the changelog without a claim, and has not reached its end or loaded its filters yet. */
     RESTORING,
     /** Follows the changelog without a claim, and has reached its end. */
     STANDBY,

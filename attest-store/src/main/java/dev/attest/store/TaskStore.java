@@ -26,6 +26,9 @@ public interface TaskStore extends AutoCloseable {
     /** Returns whether the first applied commit is at or below the last commit's rebuild start. True when empty. */
     boolean isComplete();
 
+    /** Returns whether lookups run at full speed. After opening, they read filters from disk until those are loaded. */
+    boolean isWarm();
+
     /**
      * The only write method. An empty store accepts any record as its base; otherwise the record must be the child of
      * the last commit. Drops the sealed layer of the write buffer that produced the record.

@@ -31,6 +31,15 @@ class StoreLifecycleTest {
     private static final StoreDefinition TOTALS = ModelState.DEFINITIONS.get(0);
 
     @Test
+    void reopenedStoreIsWarmOnlyAfterItsFiltersAreLoaded() {
+        try (StoreProcess process = new StoreProcess(PopulatedDisk.create(1).disk(), 1)) {
+            assertThat(process.store.isWarm()).isFalse();
+            process.drainBackgroundWork();
+            assertThat(process.store.isWarm()).isTrue();
+        }
+    }
+
+    @Test
     void addedStoreStartsEmptyButARemovedOrChangedOneIsRefused() {
         PopulatedDisk populated = PopulatedDisk.create(1);
         List<StoreDefinition> extended = new ArrayList<>(ModelState.DEFINITIONS);

@@ -82,6 +82,11 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public boolean isWarm() {
+        return state.getStores().stream().allMatch(store -> store.table().isWarm());
+    }
+
+    @Override
     public void apply(CommittedRecord committed) {
         requireUsable();
         EncodedCommitRecord record = (EncodedCommitRecord) committed.record();

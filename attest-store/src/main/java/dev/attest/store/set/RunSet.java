@@ -88,6 +88,11 @@ final class RunSet {
         setRuns(next);
     }
 
+    boolean hasLoadedFilters() {
+        int wordCount = updateFilterWordCount();
+        return runs.stream().allMatch(run -> run.getFilterWordCount() >= wordCount);
+    }
+
     /** Returns the first that is due of a filter load, an expiry and a merge, or null. */
     @Nullable
     TableJob prepareMaintenance(SetState flushed, MergePolicy policy, PairHasher hasher, boolean isComplete) {

@@ -181,6 +181,11 @@ final class SetTable implements WindowedSetTable {
     }
 
     @Override
+    public boolean isWarm() {
+        return runs.hasLoadedFilters();
+    }
+
+    @Override
     public List<BlockFile> getFiles() {
         return runs.getRuns().stream().map(Run::getFile).toList();
     }

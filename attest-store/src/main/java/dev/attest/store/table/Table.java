@@ -76,6 +76,11 @@ public interface Table {
     @Nullable
     TableJob prepareMerge(boolean isComplete);
 
+    /** Returns whether the table has loaded what it keeps in memory for lookups. */
+    default boolean isWarm() {
+        return true;
+    }
+
     List<BlockFile> getFiles();
 
     /** Appends everything but the file references that {@link Factory#openTable} needs. */
