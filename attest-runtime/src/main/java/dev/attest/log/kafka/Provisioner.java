@@ -11,8 +11,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,8 @@ import org.slf4j.LoggerFactory;
 final class Provisioner {
     private static final Logger LOG = LoggerFactory.getLogger(Provisioner.class);
     private static final int CREATION_RETRY_COUNT = 300;
+    private static final int CREATION_ROUND_COUNT = 3;
+    private static final int CREATION_TIMEOUT_MS = 2_000;
 
     private final Admin admin;
     private final ClusterInspector inspector;
@@ -76,21 +81,43 @@ final class Provisioner {
         return cluster.selectTopics(userNames);
     }
 
+    /**
+     * Sends each request once per round and takes a timeout for an unknown outcome. When hundreds of workers start
+     * together, the client's own retries overload the controller, long after the first worker has created the topics.
+     */
     private Map<String, TopicState> createTopics(List<NewTopic> missing) {
-        // One request per topic: the controller limits the partitions that one request creates.
-        Map<String, CompletableFuture<?>> results = new TreeMap<>();
-        missing.forEach(topic -> results.put(
-                topic.name(),
-                Futures.tolerate(admin.createTopics(List.of(topic)).all(), TopicExistsException.class)));
-        results.forEach((name, result) -> waitFor("create topic " + name, result));
-        List<String> names = List.copyOf(results.keySet());
-        Map<String, TopicState> created =
-                waitFor("describe topics", inspector.describeTopics(names, CREATION_RETRY_COUNT));
-        if (created.size() < names.size()) {
-            throw new LogException(
-                    "Topics " + names + " were created, but the brokers know only " + created.keySet(), null);
+        List<String> names = missing.stream().map(NewTopic::name).toList();
+        Map<String, TopicState> created = Map.of();
+        for (int round = 0; round < CREATION_ROUND_COUNT; round++) {
+            // One request per topic: the controller limits the partitions that one request creates.
+            Map<String, CompletableFuture<?>> results = new TreeMap<>();
+            for (NewTopic topic : missing) {
+                if (!created.containsKey(topic.name())) {
+                    results.put(
+                            topic.name(),
+                            Futures.adapt(admin.createTopics(
+                                                    List.of(topic),
+                                                    new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MS))
+                                            .all())
+                                    .exceptionally(Provisioner::ignoreRace));
+                }
+            }
+            results.forEach((name, result) -> waitFor("create topic " + name, result));
+            created = waitFor("describe topics", inspector.describeTopics(names, CREATION_RETRY_COUNT));
+            if (created.size() == names.size()) {
+                return created;
+            }
         }
-        return created;
+        throw new LogException(
+                "Creating topics " + names + " timed out; the brokers know only " + created.keySet(), null);
+    }
+
+    private static @Nullable Void ignoreRace(Throwable failure) {
+        Throwable cause = Futures.unwrap(failure);
+        if (cause instanceof TopicExistsException || cause instanceof TimeoutException) {
+            return null;
+        }
+        throw new CompletionException(cause);
     }
 
     private void requireSafe(ClusterState cluster) {
