@@ -33,7 +33,7 @@ final class FileImport {
      *
      * @throws ConfigurationException at the first invalid row, after the earlier rows are confirmed
      */
-    void sendRows(BatchSender sender, ResumePoint resumePoint) throws IOException {
+    void sendRows(ImportWriter sender, ResumePoint resumePoint) throws IOException {
         RowDecoder decoder = new RowDecoder(sender);
         long skippedCount = resumePoint.readRowCount();
         if (skippedCount > 0) {

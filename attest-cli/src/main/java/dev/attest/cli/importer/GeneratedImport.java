@@ -25,7 +25,7 @@ public final class GeneratedImport {
                 Producer<byte[], byte[]> producer = ImportCommand.createProducer(connection)) {
             ImportTopic topic =
                     ImportTopic.open(admin, connection.createConfig().getApplicationId());
-            BatchSender sender = new BatchSender(
+            ImportWriter sender = new ImportWriter(
                     producer, topic.description().name(), topic.getPartitionCount(), Partitioner.MURMUR2, null);
             long firstStampMs = System.currentTimeMillis() - STAMP_SPAN.toMillis();
             long startNanos = System.nanoTime();

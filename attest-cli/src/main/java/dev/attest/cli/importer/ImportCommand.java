@@ -113,8 +113,8 @@ public final class ImportCommand implements Callable<Integer> {
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
         List<ResumePoint> resumePoints = new ArrayList<>();
         try (Producer<byte[], byte[]> producer = createProducer(connection)) {
-            BatchSender sender =
-                    new BatchSender(producer, topic.description().name(), partitionCount, partitioner, mismatch);
+            ImportWriter sender =
+                    new ImportWriter(producer, topic.description().name(), partitionCount, partitioner, mismatch);
             for (Path file : files) {
                 ResumePoint resumePoint = new ResumePoint(
                         progressDirectory, file, topic.description().topicId() + "/" + partitioner);

@@ -8,7 +8,7 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Collects rows in one batch per partition, and sends the batches to the import topic. */
-final class BatchSender implements RowDecoder.Router {
+final class ImportWriter implements RowDecoder.Router {
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MIN_BATCH_BYTES = 4 << 10;
     /** With thousands of partitions, small batches make the request rate the limit of an import. */
@@ -23,7 +23,7 @@ final class BatchSender implements RowDecoder.Router {
     private final AtomicReference<Exception> failure = new AtomicReference<>();
 
     /** @param partitionerMismatch why rows without a partition field must be refused, or null */
-    BatchSender(
+    ImportWriter(
             Producer<byte[], byte[]> producer,
             String topic,
             int partitionCount,
