@@ -3,7 +3,6 @@ package dev.attest.payments;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
  * The value of a record on {@link Payments#IMPORTS}: seen IDs and opening totals of merchants of one partition. It is a
@@ -34,7 +33,7 @@ public final class ImportBatch {
     /** Adds an ID that was accepted at {@code stampMs}. The arrays are results of {@link Identifiers#encodeId}. */
     public void addId(byte[] merchant, byte[] paymentId, long stampMs) {
         startEntry(ID_ENTRY, merchant, paymentId);
-        ByteUtils.writeVarlong(stampMs / 1000 - previousStampSeconds, buffer);
+        Varints.writeLong(stampMs / 1000 - previousStampSeconds, buffer);
         previousStampSeconds = stampMs / 1000;
         maxStampMs = Math.max(maxStampMs, stampMs);
     }
@@ -42,8 +41,8 @@ public final class ImportBatch {
     /** Adds an opening total. {@code currency} is a result of {@link Identifiers#encodeCurrency}. */
     public void addTotal(byte[] merchant, byte[] currency, Total total) {
         startEntry(TOTAL_ENTRY, merchant, currency);
-        ByteUtils.writeVarlong(total.totalMinor(), buffer);
-        ByteUtils.writeVarlong(total.paymentCount(), buffer);
+        Varints.writeLong(total.totalMinor(), buffer);
+        Varints.writeLong(total.paymentCount(), buffer);
     }
 
     public int getSizeBytes() {
@@ -72,11 +71,10 @@ public final class ImportBatch {
                 byte[] merchant = readField(input);
                 byte[] field = readField(input);
                 if (type == ID_ENTRY) {
-                    stampSeconds += ByteUtils.readVarlong(input);
+                    stampSeconds += Varints.readLong(input);
                     visitor.visitId(merchant, field, 1000 * stampSeconds);
                 } else if (type == TOTAL_ENTRY && field.length == Identifiers.CURRENCY_LENGTH) {
-                    visitor.visitTotal(
-                            merchant, field, new Total(ByteUtils.readVarlong(input), ByteUtils.readVarlong(input)));
+                    visitor.visitTotal(merchant, field, new Total(Varints.readLong(input), Varints.readLong(input)));
                 } else {
                     throw createMalformedError(input);
                 }
@@ -91,18 +89,18 @@ public final class ImportBatch {
             buffer = ByteBuffer.allocate(2 * buffer.capacity()).put(buffer.flip());
         }
         buffer.put(type);
-        ByteUtils.writeVarint(merchant.length, buffer);
+        Varints.writeLong(merchant.length, buffer);
         buffer.put(merchant);
-        ByteUtils.writeVarint(field.length, buffer);
+        Varints.writeLong(field.length, buffer);
         buffer.put(field);
     }
 
     private static byte[] readField(ByteBuffer input) {
-        int length = ByteUtils.readVarint(input);
+        long length = Varints.readLong(input);
         if (length < 1 || length > Payments.MAX_ID_BYTES) {
             throw createMalformedError(input);
         }
-        byte[] field = new byte[length];
+        byte[] field = new byte[(int) length];
         input.get(field);
         return field;
     }

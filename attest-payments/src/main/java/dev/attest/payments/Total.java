@@ -3,7 +3,6 @@ package dev.attest.payments;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** The running total of one merchant in one currency. */
 public record Total(long totalMinor, long paymentCount) {
@@ -14,15 +13,14 @@ public record Total(long totalMinor, long paymentCount) {
             Serdes.serdeFrom((topic, total) -> total.encode(), (topic, bytes) -> decode(bytes));
 
     private byte[] encode() {
-        ByteBuffer buffer =
-                ByteBuffer.allocate(ByteUtils.sizeOfVarlong(totalMinor) + ByteUtils.sizeOfVarlong(paymentCount));
-        ByteUtils.writeVarlong(totalMinor, buffer);
-        ByteUtils.writeVarlong(paymentCount, buffer);
+        ByteBuffer buffer = ByteBuffer.allocate(Varints.computeSize(totalMinor) + Varints.computeSize(paymentCount));
+        Varints.writeLong(totalMinor, buffer);
+        Varints.writeLong(paymentCount, buffer);
         return buffer.array();
     }
 
     private static Total decode(byte[] bytes) {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        return new Total(ByteUtils.readVarlong(buffer), ByteUtils.readVarlong(buffer));
+        return new Total(Varints.readLong(buffer), Varints.readLong(buffer));
     }
 }
