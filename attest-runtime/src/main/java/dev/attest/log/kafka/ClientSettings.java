@@ -33,13 +33,16 @@ final class ClientSettings {
     /**
      * An admin client neither checks {@code request.timeout.ms} nor refreshes its broker list while it waits for a
      * silent broker. The short {@code metadata.max.age.ms} makes it do both; that request names no topics.
+     *
+     * <p>While no broker is reachable, it queues a metadata request per {@code retry.backoff.ms} and visits the whole
+     * queue as often, so its CPU use grows with the inverse square of that setting.
      */
     Map<String, Object> createAdminSettings(String role) {
         int apiTimeoutMs = Math.max(30_000, getRequestTimeoutMs(KafkaScope.ADMIN));
         return merge(
                 KafkaScope.ADMIN,
                 role,
-                Map.of("default.api.timeout.ms", apiTimeoutMs, "metadata.max.age.ms", 500),
+                Map.of("default.api.timeout.ms", apiTimeoutMs, "metadata.max.age.ms", 500, "retry.backoff.ms", 25),
                 Map.of());
     }
 
