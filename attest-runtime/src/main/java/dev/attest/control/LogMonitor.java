@@ -34,6 +34,7 @@ public final class LogMonitor {
     private volatile long checkedTicket;
     private volatile @Nullable LogDescription description;
     private volatile @Nullable String fault;
+    private volatile long faultSinceMs = Long.MAX_VALUE;
     private volatile boolean isStarted;
     private @Nullable Request<LogDescription> topicsRequest;
     private @Nullable Request<List<String>> settingsRequest;
@@ -63,6 +64,11 @@ public final class LogMonitor {
     public @Nullable String getFault() {
         String controlFault = control.getFault();
         return controlFault != null ? controlFault : fault;
+    }
+
+    /** Returns since when {@link #getFault} has not been null, or {@link Long#MAX_VALUE}. */
+    public long getFaultSinceMs() {
+        return faultSinceMs;
     }
 
     /** Returns the latest description that includes the changelog. Requires {@link #isStarted}. */
@@ -118,6 +124,7 @@ public final class LogMonitor {
             newFault = Objects.requireNonNullElse(fault, "this worker's identity is not registered yet");
         }
         boolean hasChanged = publishFault(newFault);
+        faultSinceMs = getFault() == null ? Long.MAX_VALUE : Math.min(faultSinceMs, scheduling.getNowMs());
         if (isRegistered && topicsRequest == null && checkedTicket < startedTicket) {
             checkedTicket = startedTicket;
             hasChanged = true;

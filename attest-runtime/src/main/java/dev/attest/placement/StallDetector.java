@@ -32,6 +32,7 @@ final class StallDetector {
 
     private final long timeoutMs;
     private final Map<WorkerId, Eviction> evictions = new HashMap<>();
+    private long nextEvictionMs = Long.MIN_VALUE;
 
     StallDetector(long progressTimeoutMs) {
         timeoutMs = progressTimeoutMs;
@@ -54,7 +55,11 @@ final class StallDetector {
             }
         }
         evictions.keySet().retainAll(liveIds);
-        if (isLogDisrupted || slowPeers.size() > livePeers.size() / 2) {
+        if (slowPeers.size() > livePeers.size() / 2) {
+            // Workers leave a common stall one by one, and the last ones are not at fault.
+            nextEvictionMs = nowMs + timeoutMs / 2;
+        }
+        if (isLogDisrupted || nowMs <= nextEvictionMs) {
             return;
         }
         for (Peer peer : slowPeers) {

@@ -102,7 +102,7 @@ final class ControlLoop extends Loop {
 
     private WorkerReport createReport() {
         long nowMs = context.clock().getMonotonicMs();
-        long stalledSinceMs = nowMs;
+        long stalledSinceMs = nowMs - computeFailedCheckStallMs(nowMs);
         List<CopyReport> copies = new ArrayList<>();
         for (TaskSlot slot : dispatcher.getSlots()) {
             TaskReporter reporter = slot.getTask().getReporter();
@@ -115,6 +115,18 @@ final class ControlLoop extends Loop {
             stalledSinceMs = Math.min(stalledSinceMs, loop.getStalledSinceMs());
         }
         return new WorkerReport(nowMs - stalledSinceMs, isLeaving, copies);
+    }
+
+    /**
+     * A failed check on Kafka counts as a stall, so the tasks move only if most other workers pass it. The stall stays
+     * below the progress timeout until each of them has had time to run the check too.
+     */
+    private long computeFailedCheckStallMs(long nowMs) {
+        long failedMs = nowMs - Math.min(nowMs, context.monitor().getFaultSinceMs());
+        long timeoutMs = context.settings().progressTimeoutMs();
+        return failedMs > context.settings().logCheckIntervalMs() + timeoutMs
+                ? failedMs
+                : Math.min(failedMs, timeoutMs - 1);
     }
 
     @Override

@@ -100,6 +100,16 @@ final class DriverWorker {
         return worker.readCommitted(partition, function);
     }
 
+    long countCopies(PhaseName phase) {
+        return worker.getStatus().report().copies().stream()
+                .filter(copy -> copy.phase() == phase)
+                .count();
+    }
+
+    SimulatedLog getLog() {
+        return log;
+    }
+
     void kill() {
         log.getConnection().kill();
         fileSystem.kill();

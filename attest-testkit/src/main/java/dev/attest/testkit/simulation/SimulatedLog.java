@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,12 @@ public final class SimulatedLog implements Log {
     private final Map<TopicPartition, List<Append>> queuedAppends = new HashMap<>();
     private final Set<Runnable> closeActions = new LinkedHashSet<>();
     private BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener = (record, offset) -> {};
+    private Supplier<List<String>> unsafeSettings;
     private double failFastProbability;
 
     SimulatedLog(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.unsafeSettings = cluster::getUnsafeSettings;
         this.connection = new SimulatedConnection(cluster.getScheduler());
     }
 
@@ -53,9 +56,9 @@ public final class SimulatedLog implements Log {
         this.appendListener = appendListener;
     }
 
-    /** Returns the number of cursors and writers that are not closed. */
-    public int getOpenResourceCount() {
-        return closeActions.size();
+    /** Replaces the result of {@link #findUnsafeSettings} for this process alone, as a broker with stale metadata does. */
+    public void overrideUnsafeSettings(List<String> findings) {
+        unsafeSettings = () -> findings;
     }
 
     @Override
@@ -116,8 +119,7 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<List<String>> findUnsafeSettings() {
-        return connection.call(
-                new Route(Route.Kind.ADMIN, "settings"), DELIVERY_TIMEOUT_MS, cluster::getUnsafeSettings);
+        return connection.call(new Route(Route.Kind.ADMIN, "settings"), DELIVERY_TIMEOUT_MS, unsafeSettings::get);
     }
 
     /** Discards {@code offsets}: the simulated cluster has no consumer groups. */
