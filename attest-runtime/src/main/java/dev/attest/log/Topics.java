@@ -16,6 +16,11 @@ import org.apache.kafka.common.TopicPartition;
  * @param managed those inputs that the application creates itself, with one partition per task
  */
 public record Topics(String applicationId, List<String> inputs, List<String> outputs, List<String> managed) {
+    /** Returns the changelog, control and heartbeat topics alone, for a tool that does not know the application. */
+    public static Topics createInternal(String applicationId) {
+        return new Topics(applicationId, List.of(), List.of(), List.of());
+    }
+
     public String getChangelog() {
         return applicationId + "-changelog";
     }

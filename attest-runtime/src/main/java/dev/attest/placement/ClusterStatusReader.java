@@ -46,7 +46,7 @@ public final class ClusterStatusReader {
 
     private ClusterStatusReader(Log log, String applicationId) {
         this.log = log;
-        topics = new Topics(applicationId, List.of(), List.of(), List.of());
+        topics = Topics.createInternal(applicationId);
     }
 
     /**

@@ -40,7 +40,7 @@ final class DamagedLog implements AutoCloseable {
         this.config = config;
         this.isDryRun = isDryRun;
         source = new ChangelogSource(config);
-        Topics internal = new Topics(config.getApplicationId(), List.of(), List.of(), List.of());
+        Topics internal = Topics.createInternal(config.getApplicationId());
         if (source.getLog().describeTopics(internal.listAll()).join().topics().size()
                 < internal.listAll().size()) {
             throw new ConfigurationException(

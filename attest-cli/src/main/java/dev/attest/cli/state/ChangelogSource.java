@@ -39,7 +39,7 @@ public final class ChangelogSource implements AutoCloseable {
     private final LogDescription.Topic topic;
 
     public ChangelogSource(AttestConfig config) {
-        topicName = new Topics(config.getApplicationId(), List.of(), List.of(), List.of()).getChangelog();
+        topicName = Topics.createInternal(config.getApplicationId()).getChangelog();
         log = KafkaLog.connect(config, config.getApplicationId());
         LogDescription description = log.describeTopics(List.of(topicName)).join();
         clusterId = description.clusterId();

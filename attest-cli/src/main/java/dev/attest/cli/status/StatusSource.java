@@ -34,7 +34,7 @@ public final class StatusSource implements AutoCloseable {
 
     /** Returns empty if no worker has created the application's topics. */
     public Optional<StatusView> findStatus() {
-        String changelog = new Topics(applicationId, List.of(), List.of(), List.of()).getChangelog();
+        String changelog = Topics.createInternal(applicationId).getChangelog();
         try {
             return ClusterStatusReader.readStatus(log, applicationId).map(status -> {
                 // All requests are sent before the first is awaited, so that they travel in one batch.

@@ -99,7 +99,7 @@ public final class KafkaLog implements Log {
 
     /** Returns a log for tools, without checking or creating anything. */
     public static KafkaLog connect(AttestConfig config, String applicationId) {
-        return new KafkaLog(config, new Topics(applicationId, List.of(), List.of(), List.of()));
+        return new KafkaLog(config, Topics.createInternal(applicationId));
     }
 
     @Override
