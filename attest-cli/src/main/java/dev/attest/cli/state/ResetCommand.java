@@ -7,12 +7,18 @@ import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.program.Program;
+import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,14 +43,21 @@ public final class ResetCommand implements Runnable {
     @ArgGroup(multiplicity = "1")
     Mode mode = new Mode();
 
+    @Option(
+            names = "--managed-topics",
+            paramLabel = "TOPIC",
+            arity = "0..*",
+            description = "The full names of the managed topics, if the application is not the payments job.")
+    @Nullable
+    List<String> givenManagedTopics;
+
     @Override
     public void run() {
         AttestConfig config = connection.createReachableConfig();
         String applicationId = config.getApplicationId();
         StatusSource.requireStopped(config);
         try (Admin admin = connection.connectAdmin()) {
-            Topics topics = new ApplicationProgram(new JobOptions().createApplication(), applicationId).getTopics();
-            List<String> internalTopics = listInternalTopics(admin, topics);
+            List<String> internalTopics = listInternalTopics(admin, config);
             if (mode.isExecution) {
                 // The control topic goes last: while it exists, a worker refuses to start on recreated topics.
                 internalTopics.forEach(topic -> ClusterAdmin.getResult(
@@ -60,7 +73,8 @@ public final class ResetCommand implements Runnable {
         }
     }
 
-    private static List<String> listInternalTopics(Admin admin, Topics topics) {
+    private List<String> listInternalTopics(Admin admin, AttestConfig config) {
+        Topics topics = Topics.createInternal(config.getApplicationId());
         Set<String> existing = ClusterAdmin.getResult(admin.listTopics().names());
         // Without this topic, a topic such as <ID>-changelog may belong to other software.
         if (!existing.contains(topics.getControl().topic())) {
@@ -68,13 +82,44 @@ public final class ResetCommand implements Runnable {
                     + topics.getControl().topic() + ": nothing to reset");
         }
         return Stream.concat(
-                        topics.managed().stream(),
+                        selectManagedTopics(config, topics).stream(),
                         Stream.of(
                                 topics.getChangelog(),
                                 topics.getHeartbeat().topic(),
                                 topics.getControl().topic()))
                 .filter(existing::contains)
                 .toList();
+    }
+
+    /** The identity records do not tell a managed topic from a user's topic whose name has the same prefix. */
+    private List<String> selectManagedTopics(AttestConfig config, Topics topics) {
+        ControlSnapshot control;
+        try (Log log = KafkaLog.connect(config, topics.applicationId())) {
+            control = new ControlSnapshot(log, topics);
+        }
+        List<String> candidates = control.listPinnedTopics().stream()
+                .filter(name -> name.startsWith(topics.applicationId() + "-")
+                        && !topics.listAll().contains(name))
+                .toList();
+        if (givenManagedTopics != null) {
+            if (!candidates.containsAll(givenManagedTopics)) {
+                throw new IllegalArgumentException(
+                        "--managed-topics must be among " + candidates + ", but is " + givenManagedTopics);
+            }
+            return givenManagedTopics;
+        }
+        Program payments = new ApplicationProgram(new JobOptions().createApplication(), topics.applicationId());
+        Set<String> paymentStores =
+                payments.getStores().stream().map(StoreDefinition::name).collect(Collectors.toSet());
+        if (control.getIdentities().stream()
+                .allMatch(identity -> identity.stores().keySet().equals(paymentStores))) {
+            return payments.getTopics().managed();
+        }
+        if (!candidates.isEmpty()) {
+            throw new IllegalArgumentException("application " + topics.applicationId() + " uses " + candidates
+                    + ": name those that it manages after --managed-topics, or give that option without a value");
+        }
+        return List.of();
     }
 
     private static void deleteGroup(Admin admin, String groupId) {

@@ -4,11 +4,14 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.cli.TextTable;
 import dev.attest.config.AttestConfig;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
 import dev.attest.task.Verdict;
 import dev.attest.task.Verdict.Kind;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,8 +41,11 @@ public final class VerifyCommand implements Callable<Integer> {
         List<Integer> partitions = directory.listPartitions();
         List<Verdict> verdicts;
         try (ChangelogSource source = new ChangelogSource(config)) {
+            ControlSnapshot control = readControl(source.getLog(), Topics.createInternal(config.getApplicationId()));
             verdicts = partitions.parallelStream()
-                    .map(partition -> CopyAudit.auditCopy(directory.createInspector(), source, partition, isDeep))
+                    .map(partition -> addSharedHalt(
+                            CopyAudit.auditCopy(directory.createInspector(), source, partition, isDeep),
+                            control.findHaltReason(partition)))
                     .toList();
         }
         TextTable table = new TextTable("TASK", "VERDICT", "REASON");
@@ -54,5 +60,20 @@ public final class VerifyCommand implements Callable<Integer> {
                 .count();
         System.out.println(table + "\n" + usableCount + " of " + verdicts.size() + " task directories match the log.");
         return usableCount == verdicts.size() ? Main.SUCCESS : Main.FAILURE;
+    }
+
+    private static ControlSnapshot readControl(Log log, Topics topics) {
+        String name = topics.getControl().topic();
+        if (log.describeTopics(List.of(name)).join().topics().isEmpty()) {
+            throw new IllegalStateException("topic " + name + " does not exist, so every task halts");
+        }
+        return new ControlSnapshot(log, topics);
+    }
+
+    /** Keeps the finding on the files, since it tells which disk can reseed the log. */
+    private static Verdict addSharedHalt(Verdict ofCopy, @Nullable String haltReason) {
+        return haltReason == null || ofCopy.kind() == Kind.HALT
+                ? ofCopy
+                : new Verdict(Kind.HALT, haltReason + " (otherwise " + ofCopy.kind() + ": " + ofCopy.reason() + ")");
     }
 }

@@ -101,6 +101,8 @@ class LogDamageIT {
             deleteRecords(job.getInputTopic(), end - 10);
             waitForHalt(job, worker.start(), job.getInputTopic());
             assertThat(getOffset(job.getOutputTopic(), OffsetSpec.latest())).isEqualTo(resultsEnd);
+            assertThat(job.runCommand("verify", getDiskOption(job)).requireExitCode(1))
+                    .contains("a halt is published");
             assertThat(job.runCommand("recover", "move-input").requireExitCode(0))
                     .contains(job.getInputTopic() + " at " + (end - 10));
             job.runCommand("recover", "resume").requireExitCode(0);
