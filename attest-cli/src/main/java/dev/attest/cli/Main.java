@@ -26,7 +26,9 @@ import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Parses the command line and maps errors to exit codes. */
 @Command(
@@ -60,6 +62,7 @@ public final class Main {
                 .registerConverter(Duration.class, Durations::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setParameterExceptionHandler((error, unused) -> reportUsageError(error))
                 .setExecutionExceptionHandler((error, command, parseResult) -> reportError(error))
                 .execute(arguments);
     }
@@ -84,6 +87,20 @@ public final class Main {
             error.printStackTrace(System.err);
         }
         return isUsageError ? USAGE_ERROR : FAILURE;
+    }
+
+    /** Prints the full help only if a subcommand is missing, since it would push any other message off the screen. */
+    private static int reportUsageError(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        System.err.println("attest: " + error.getMessage());
+        UnmatchedArgumentException.printSuggestions(error, System.err);
+        if (error instanceof UnmatchedArgumentException
+                || command.getSubcommands().isEmpty()) {
+            System.err.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for the usage.");
+        } else {
+            command.usage(System.err);
+        }
+        return USAGE_ERROR;
     }
 
     private static List<Class<?>> listCommands() {

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -88,13 +89,13 @@ public final class DemoCommand implements Callable<Integer> {
             System.out.println("\n1. SIGKILL to " + KILLED_WORKER + ". Standbys take over its tasks " + lostTasks);
             long failoverStartMs = System.currentTimeMillis() - CRASH_MARGIN_MS;
             Objects.requireNonNull(workers.get(KILLED_WORKER)).kill();
-            printRecovery(source, checker, status -> findTasks(status).isEmpty());
+            printRecovery(source, checker, status -> findTasks(status).isEmpty(), lostTasks::contains);
 
             System.out.println("\n2. SIGKILL to all workers. They restart, and verify their own disks against the log");
             long restartStartMs = System.currentTimeMillis() - CRASH_MARGIN_MS;
             workers.values().forEach(ChildProcess::kill);
             workers.values().forEach(ChildProcess::start);
-            printRecovery(source, checker, status -> true);
+            printRecovery(source, checker, status -> true, partition -> true);
 
             load.stop();
             CheckReport report = checker.checkAllInputs(IDLE_TIMEOUT);
@@ -111,14 +112,17 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private static void printRecovery(StatusSource source, Checker checker, Predicate<StatusView> isRecovered)
+    private static void printRecovery(
+            StatusSource source, Checker checker, Predicate<StatusView> isRecovered, IntPredicate isAffected)
             throws InterruptedException {
         StatusView recovered =
                 source.waitForStatus("the recovery", status -> status.isEveryTaskRunning() && isRecovered.test(status));
         TextTable table = new TextTable("TASK", "WORKER", "VERDICT", "REASON");
         for (TaskRow task : recovered.tasks()) {
-            Verdict verdict = Objects.requireNonNull(task.verdict());
-            table.addRow(task.partition(), task.worker(), verdict.kind(), verdict.reason());
+            if (isAffected.test(task.partition())) {
+                Verdict verdict = Objects.requireNonNull(task.verdict());
+                table.addRow(task.partition(), task.worker(), verdict.kind(), verdict.reason());
+            }
         }
         System.out.print(table);
         checker.checkAllInputs(IDLE_TIMEOUT);
