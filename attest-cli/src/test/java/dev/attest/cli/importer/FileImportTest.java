@@ -153,7 +153,7 @@ class FileImportTest {
     private void sendFile(Path file, String partitionerMismatch) throws IOException {
         new FileImport(file, new PrintWriter(output))
                 .sendRows(
-                        new BatchSender(producer, "import", 8, Partitioner.MURMUR2, partitionerMismatch),
+                        new ImportWriter(producer, "import", 8, Partitioner.MURMUR2, partitionerMismatch),
                         new ResumePoint(directory, file, "destination"));
     }
 }

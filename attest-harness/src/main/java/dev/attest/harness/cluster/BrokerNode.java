@@ -54,8 +54,7 @@ public record BrokerNode(
     }
 
     private ChildProcess createProcess(List<String> arguments, ChildProcess.Lifetime lifetime) {
-        List<String> command = new ArrayList<>(options.commandPrefix());
-        command.addAll(List.of(
+        List<String> command = new ArrayList<>(List.of(
                 ChildProcess.getJavaExecutable(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",

@@ -9,14 +9,8 @@ import java.util.TreeMap;
  *
  * @param fsync whether each append is synced; required unless the brokers are in separate failure domains
  * @param properties broker properties that override the defaults
- * @param commandPrefix precedes {@code java}, for example {@code taskset -c 0-3}
  */
-public record BrokerOptions(
-        boolean fsync,
-        Map<String, String> properties,
-        String classPath,
-        List<String> jvmOptions,
-        List<String> commandPrefix) {
+public record BrokerOptions(boolean fsync, Map<String, String> properties, String classPath, List<String> jvmOptions) {
 
     /** Returns the bundled brokers with fsync and a heap of at most 1 GiB. */
     public static BrokerOptions createDefault() {
@@ -24,8 +18,7 @@ public record BrokerOptions(
                 true,
                 Map.of(),
                 Installation.getBrokerLibraryDirectory() + "/*",
-                List.of("-Xms256m", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"),
-                List.of());
+                List.of("-Xms256m", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
     }
 
     /** Returns options for short tests: no fsync, and JVMs that spend little CPU on compilation and collection. */
@@ -36,25 +29,21 @@ public record BrokerOptions(
     }
 
     public BrokerOptions withFsync(boolean enabled) {
-        return new BrokerOptions(enabled, properties, classPath, jvmOptions, commandPrefix);
+        return new BrokerOptions(enabled, properties, classPath, jvmOptions);
     }
 
     /** In {@code value}, a cluster replaces {@code {port}} with the broker's port and {@code {id}} with its ID. */
     public BrokerOptions withProperty(String name, String value) {
         Map<String, String> extended = new TreeMap<>(properties);
         extended.put(name, value);
-        return new BrokerOptions(fsync, extended, classPath, jvmOptions, commandPrefix);
+        return new BrokerOptions(fsync, extended, classPath, jvmOptions);
     }
 
     public BrokerOptions withClassPath(String value) {
-        return new BrokerOptions(fsync, properties, value, jvmOptions, commandPrefix);
+        return new BrokerOptions(fsync, properties, value, jvmOptions);
     }
 
     public BrokerOptions withJvmOptions(List<String> value) {
-        return new BrokerOptions(fsync, properties, classPath, value, commandPrefix);
-    }
-
-    public BrokerOptions withCommandPrefix(List<String> value) {
-        return new BrokerOptions(fsync, properties, classPath, jvmOptions, value);
+        return new BrokerOptions(fsync, properties, classPath, value);
     }
 }

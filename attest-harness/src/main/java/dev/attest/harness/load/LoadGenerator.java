@@ -68,11 +68,6 @@ public final class LoadGenerator implements AutoCloseable {
         return start(settings).waitForCompletion();
     }
 
-    /** Returns the events acknowledged so far, aborted ones included. */
-    public long getAcknowledgedCount() {
-        return acknowledgedCount.sum();
-    }
-
     /** Waits until the range is sent and acknowledged, and throws if any send failed. */
     public Report waitForCompletion() {
         senders.forEach(CompletableFuture::join);

@@ -40,10 +40,6 @@ public final class History {
         }
     }
 
-    public int getTaskCount() {
-        return steps.size();
-    }
-
     /** Returns the number of committed input records that no commit covers yet. */
     public long getUnprocessedCount() {
         return unprocessedCount;
