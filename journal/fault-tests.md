@@ -31,7 +31,7 @@ Three brokers and three workers on one busy machine, up to three faults at once.
 
 | Brokers | Seed | Duration | Faults | Committed sends | Aborted sends | Takeovers | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 4.2.2, fenced by initialising the ID again | 2 | 9 min | 230 | 1,001,650 | 46,350 | 494 | 0 |
+| 4.2.2, fenced by initializing the ID again | 2 | 9 min | 230 | 1,001,650 | 46,350 | 494 | 0 |
 | 4.4.0 | 3 | 11 min | 276 | 1,237,550 | 55,250 | 591 | 0 |
 | 4.2.2; two threads, 4 KiB batches | 4 | 14 min | 322 | 2,253,075 | 102,375 | 715 | 0 |
 | The same, after the changes to the record encoding | 5 | 5 min | 138 | 855,450 | 44,700 | 300 | 0 |

@@ -58,5 +58,5 @@ session's partitions. Three brokers, 12 sessions of one task, alternating runs o
 | Another broker | 25.1, 23.0, 24.7 | 73, 79, 121 |
 | The leader | 21.4, 19.8, 21.9 | 57, 68, 74 |
 
-That saves 11–15% of the brokers' CPU, but is not adopted. A session must be initialised before it claims a task, so its
+That saves 11–15% of the brokers' CPU, but is not adopted. A session must be initialized before it claims a task, so its
 ID is fixed before its leaders are known, and following them would mean replacing the session and pausing its tasks.

@@ -22,7 +22,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** One transactional ID, initialised once. It never aborts: after any failure the caller closes it. */
+/** One transactional ID, initialized once. It never aborts: after any failure the caller closes it. */
 final class TransactionalProducer implements AutoCloseable {
     private final Producer<byte[], byte[]> producer;
     private final AtomicReference<@Nullable Exception> sendError = new AtomicReference<>();
@@ -40,7 +40,7 @@ final class TransactionalProducer implements AutoCloseable {
     }
 
     /** Also loads the metadata of {@code topics}, so that the first commit does not wait for it. */
-    void initialise(List<String> topics) {
+    void initialize(List<String> topics) {
         producer.initTransactions();
         topics.forEach(producer::partitionsFor);
     }

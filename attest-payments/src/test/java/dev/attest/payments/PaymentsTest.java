@@ -45,49 +45,49 @@ class PaymentsTest {
 
     @Test
     void idsAreScopedToTheirMerchant() {
-        assertThat(pay("m", "ab", 1, 0)).contains("accepted");
-        assertThat(pay("ma", "b", 1, 0)).contains("accepted");
-        assertThat(pay("n", "ab", 1, 0)).contains("accepted");
-        assertThat(pay("m", "AB", 1, 0)).contains("accepted");
+        assertThat(sendPayment("m", "ab", 1, 0)).contains("accepted");
+        assertThat(sendPayment("ma", "b", 1, 0)).contains("accepted");
+        assertThat(sendPayment("n", "ab", 1, 0)).contains("accepted");
+        assertThat(sendPayment("m", "AB", 1, 0)).contains("accepted");
         assertThat(readTotals("m")).isEqualTo(Map.of("EUR", new Total(2, 2)));
     }
 
     @Test
     void windowCountsWholeSecondsOfStreamTimeFromTheFirstAcceptance() {
-        pay("other", "x", 1, 10_999);
-        assertThat(pay("m", "a", 1, 0)).contains("accepted");
-        assertThat(pay("m", "a", 1, 110_999)).contains("duplicate");
+        sendPayment("other", "x", 1, 10_999);
+        assertThat(sendPayment("m", "a", 1, 0)).contains("accepted");
+        assertThat(sendPayment("m", "a", 1, 110_999)).contains("duplicate");
         driver.send(INPUT, null, null, 111_000);
         assertThat(driver.readOutput(OUTPUT).get(0).getValue()).contains("key is null");
-        assertThat(pay("m", "a", 1, 0)).contains("accepted");
+        assertThat(sendPayment("m", "a", 1, 0)).contains("accepted");
     }
 
     @Test
     void timestampFarInTheFutureExpiresNothing() {
         driver.setWallClock(Instant.ofEpochSecond(1));
-        pay("m", "a", 1, 1_000);
-        assertThat(pay("m", "b", 1, 3_601_001)).contains("accepted");
+        sendPayment("m", "a", 1, 1_000);
+        assertThat(sendPayment("m", "b", 1, 3_601_001)).contains("accepted");
         driver.crashAndRebuild();
-        assertThat(pay("m", "a", 1, 1_000)).contains("duplicate");
-        assertThat(pay("m", "a", 1, 3_601_000)).contains("accepted");
+        assertThat(sendPayment("m", "a", 1, 1_000)).contains("duplicate");
+        assertThat(sendPayment("m", "a", 1, 3_601_000)).contains("accepted");
     }
 
     @Test
     void longerWindowRevivesNoExpiredId() {
-        pay("m", "expired", 1, 0);
-        pay("m", "live", 1, 101_000);
+        sendPayment("m", "expired", 1, 0);
+        sendPayment("m", "live", 1, 101_000);
         driver.crashAndUpgrade(createApplication(1_000));
-        assertThat(pay("m", "expired", 1, 500_000)).contains("accepted");
-        assertThat(pay("m", "live", 1, 500_000)).contains("duplicate");
+        assertThat(sendPayment("m", "expired", 1, 500_000)).contains("accepted");
+        assertThat(sendPayment("m", "live", 1, 500_000)).contains("duplicate");
     }
 
     @Test
     void overflowIsTestedAfterTheDuplicateAndRemembersNoId() {
-        pay("m", "a", Long.MAX_VALUE, 0);
-        assertThat(pay("m", "a", 1, 0)).contains("duplicate");
-        assertThat(pay("m", "b", 1, 0)).contains("rejected", "overflow");
-        assertThat(pay("m", "b", Long.MIN_VALUE, 0)).contains("accepted", "\"total_minor\":-1,");
-        assertThat(pay("m", "c", Long.MIN_VALUE, 0)).contains("rejected", "overflow");
+        sendPayment("m", "a", Long.MAX_VALUE, 0);
+        assertThat(sendPayment("m", "a", 1, 0)).contains("duplicate");
+        assertThat(sendPayment("m", "b", 1, 0)).contains("rejected", "overflow");
+        assertThat(sendPayment("m", "b", Long.MIN_VALUE, 0)).contains("accepted", "\"total_minor\":-1,");
+        assertThat(sendPayment("m", "c", Long.MIN_VALUE, 0)).contains("rejected", "overflow");
     }
 
     @Test
@@ -113,7 +113,7 @@ class PaymentsTest {
 
     @Test
     void importIsIdempotentAndAddsToLiveTraffic() {
-        pay("m", "live", 5, 150_000);
+        sendPayment("m", "live", 5, 150_000);
         ImportBatch batch = new ImportBatch();
         batch.addId(toBytes("m"), toBytes("expired"), 99_000);
         batch.addId(toBytes("m"), toBytes("old"), 100_000);
@@ -121,12 +121,12 @@ class PaymentsTest {
         batch.addId(toBytes("m"), toBytes("new"), 200_000);
         batch.addTotal(toBytes("m"), toBytes("EUR"), new Total(1_000, 10));
         sendImport(batch);
-        assertThat(pay("m", "old", 1, 0)).contains("duplicate", "\"total_minor\":1005,\"payment_count\":11");
-        assertThat(pay("m", "expired", 1, 0)).contains("accepted");
+        assertThat(sendPayment("m", "old", 1, 0)).contains("duplicate", "\"total_minor\":1005,\"payment_count\":11");
+        assertThat(sendPayment("m", "expired", 1, 0)).contains("accepted");
         sendImport(batch);
         driver.crashAndRebuild();
-        assertThat(pay("m", "new", 1, 201_000)).contains("duplicate");
-        assertThat(pay("m", "old", 1, 201_000)).contains("accepted");
+        assertThat(sendPayment("m", "new", 1, 201_000)).contains("duplicate");
+        assertThat(sendPayment("m", "old", 1, 201_000)).contains("accepted");
         assertThat(readTotals("m")).isEqualTo(Map.of("EUR", new Total(1_007, 13)));
 
         ImportBatch correction = new ImportBatch();
@@ -145,7 +145,7 @@ class PaymentsTest {
         return Payments.createApplication(INPUT.name(), OUTPUT.name(), Duration.ofSeconds(windowSeconds));
     }
 
-    private String pay(String merchant, String id, long amount, long timestampMs) {
+    private String sendPayment(String merchant, String id, long amount, long timestampMs) {
         driver.send(INPUT, merchant, formatPayment(id, amount, "EUR"), timestampMs);
         List<InputRecord<String, String>> results = driver.readOutput(OUTPUT);
         assertThat(results).hasSize(1);

@@ -33,7 +33,7 @@ public final class ApplicationBuilder {
     /** Adds an input whose timestamps are used as {@code mode} says. */
     public <K, V> ApplicationBuilder addInput(
             Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {
-        declare("input", topic);
+        addDeclaration("input", topic);
         inputs.add(new Application.InputBinding<>(topic, mode, factory));
         return this;
     }
@@ -45,7 +45,7 @@ public final class ApplicationBuilder {
 
     /** Adds an output that is partitioned as {@code partitioning} says. */
     public ApplicationBuilder addOutput(Topic<?, ?> topic, Partitioning partitioning) {
-        declare("output", topic);
+        addDeclaration("output", topic);
         outputs.add(new Application.OutputBinding(topic, partitioning));
         return this;
     }
@@ -62,21 +62,21 @@ public final class ApplicationBuilder {
 
     /** Adds a key-value store. */
     public ApplicationBuilder addStore(KeyValueSpec<?, ?> spec) {
-        declare(spec);
+        addDeclaration(spec);
         stores.add(spec);
         return this;
     }
 
     /** Adds a windowed set. */
     public ApplicationBuilder addStore(WindowedSetSpec<?, ?> spec) {
-        declare(spec);
+        addDeclaration(spec);
         stores.add(spec);
         return this;
     }
 
     /** Adds timers, and the handler that they call. */
     public <K> ApplicationBuilder addTimers(TimerSpec<K> spec, Function<TaskContext, TimerHandler<K>> factory) {
-        declare(spec);
+        addDeclaration(spec);
         timers.add(new Application.TimerBinding<>(spec, factory));
         return this;
     }
@@ -84,7 +84,7 @@ public final class ApplicationBuilder {
     /** Adds windows, and the handler that receives each one when it closes. */
     public <K, V> ApplicationBuilder addWindows(
             WindowSpec<K, V> spec, Function<TaskContext, WindowHandler<K, V>> factory) {
-        declare(spec);
+        addDeclaration(spec);
         windows.add(new Application.WindowBinding<>(spec, factory));
         return this;
     }
@@ -132,15 +132,15 @@ public final class ApplicationBuilder {
                 deadLetterTopic);
     }
 
-    private void declare(String role, Topic<?, ?> topic) {
-        declare(describe(role, topic));
+    private void addDeclaration(String role, Topic<?, ?> topic) {
+        addDeclaration(describe(role, topic));
     }
 
-    private void declare(StoreSpec spec) {
-        declare("store " + spec.name());
+    private void addDeclaration(StoreSpec spec) {
+        addDeclaration("store " + spec.name());
     }
 
-    private void declare(String declaration) {
+    private void addDeclaration(String declaration) {
         if (!declarations.add(declaration)) {
             throw new IllegalArgumentException(declaration + " is declared twice");
         }

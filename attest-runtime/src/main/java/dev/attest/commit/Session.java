@@ -10,7 +10,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One transactional ID, initialised once. Any transaction error ends the session for good: it never aborts and
+ * One transactional ID, initialized once. Any transaction error ends the session for good: it never aborts and
  * continues, and never guesses an outcome.
  */
 public final class Session {
@@ -27,7 +27,7 @@ public final class Session {
         return id;
     }
 
-    /** Returns whether a claim may name the session: initialised, so that a fence is final, and not ended. */
+    /** Returns whether a claim may name the session: initialized, so that a fence is final, and not ended. */
     public boolean isReady() {
         return !hasEnded() && writer.isDone() && !writer.isCompletedExceptionally();
     }
@@ -48,7 +48,7 @@ public final class Session {
     @Nullable
     String pollEndReason() {
         if (writer.isCompletedExceptionally()) {
-            end("initialisation failed: " + Scheduling.describeFailure(writer));
+            end("initialization failed: " + Scheduling.describeFailure(writer));
         }
         return endReason;
     }

@@ -21,7 +21,7 @@ public interface Log extends AutoCloseable {
     /** Opens a {@code read_committed} reader with its own connections. */
     LogReader openReader(LogReader.Purpose purpose);
 
-    /** Initialises the session's transactional ID, which was never used before, exactly once. */
+    /** Initializes the session's transactional ID, which was never used before, exactly once. */
     CompletableFuture<TransactionWriter> openWriter(UUID sessionId);
 
     /**

@@ -109,7 +109,7 @@ public final class ClusterStatusReader {
         long startMs = Clock.SYSTEM.getMonotonicMs();
         long backlogReadMs = startMs;
         try (Cursor cursor = openCursor(reader, topics.getHeartbeat(), position)) {
-            while (position < range.end() || !hasHeardEveryone(Clock.SYSTEM.getMonotonicMs() - backlogReadMs)) {
+            while (position < range.end() || !hasAllHeartbeats(Clock.SYSTEM.getMonotonicMs() - backlogReadMs)) {
                 waitForRecords(topics.getHeartbeat(), startMs);
                 for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
                     batch.records().forEach(record -> addHeartbeat(record.value(), record.offset() >= range.end()));
@@ -151,7 +151,7 @@ public final class ClusterStatusReader {
         }
     }
 
-    private boolean hasHeardEveryone(long waitedMs) {
+    private boolean hasAllHeartbeats(long waitedMs) {
         if (peers.values().stream().anyMatch(peer -> liveWorkers.contains(peer.id) && peer.details == null)) {
             return waitedMs >= LIVENESS_TIMEOUT_MS + HeartbeatSender.DETAILS_INTERVAL_MS;
         }

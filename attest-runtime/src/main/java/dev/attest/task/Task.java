@@ -121,14 +121,14 @@ public final class Task {
             next = handleStoreFailure(e, host);
         } catch (ProcessingException e) {
             LOGGER.error("Task {}: the processor failed", partition, e);
-            next = leave(new Fault(Fault.Kind.PROCESSOR, String.valueOf(e.getMessage())), host);
+            next = leavePhase(new Fault(Fault.Kind.PROCESSOR, String.valueOf(e.getMessage())), host);
         } catch (LogDamageException e) {
-            next = leave(Fault.createLogDamage(e.getMessage()), host);
+            next = leavePhase(Fault.createLogDamage(e.getMessage()), host);
         } catch (PositionLostException e) {
             boolean isConfirmed = lostPositions.confirmFinding(copy.getLastCommit());
-            next = leave(isConfirmed ? Fault.createLogDamage(e.getMessage()) : null, host);
+            next = leavePhase(isConfirmed ? Fault.createLogDamage(e.getMessage()) : null, host);
         } catch (LogException e) {
-            next = leave(new Fault(Fault.Kind.COPY, String.valueOf(e.getMessage())), host);
+            next = leavePhase(new Fault(Fault.Kind.COPY, String.valueOf(e.getMessage())), host);
         }
         if (next.getName() != phase.getName()) {
             if (!phase.permitsTransition(next)) {
@@ -166,14 +166,14 @@ public final class Task {
             if (phase instanceof Running running) {
                 running.task().abandonStagedWork();
             }
-            return leave(new Fault(Fault.Kind.PUBLISHED, sharedCause), host);
+            return leavePhase(new Fault(Fault.Kind.PUBLISHED, sharedCause), host);
         } else if (phase instanceof Closed closed) {
             closed.retention().close();
             return new Restoring(new Follower(copy, createChangelog(host), host));
         } else if (phase instanceof Following following) {
-            return isPlaced ? advanceFollowing(following, control, isOwner, host) : leave(null, host);
+            return isPlaced ? advanceFollowing(following, control, isOwner, host) : leavePhase(null, host);
         } else if (!isOwner) {
-            return leave(null, host);
+            return leavePhase(null, host);
         } else if (phase instanceof Acquiring acquiring) {
             return advanceAcquiring(acquiring.acquisition(), host);
         }
@@ -221,7 +221,7 @@ public final class Task {
         }
         if (acquisition.hasFailed()) {
             nextClaimMs = host.getNowMs() + claimBackoff.recordFailure(host.getNowMs());
-            return leave(null, host);
+            return leavePhase(null, host);
         }
         if (state == null) {
             return phase;
@@ -235,7 +235,7 @@ public final class Task {
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
         if (task.getLease().poll() == Lease.Status.FAILED) {
-            return leave(null, host);
+            return leavePhase(null, host);
         }
         // Moving tasks off a disk that is only slow would overload the next one.
         if (task.processInput() || copy.pollDiskProgress()) {
@@ -287,11 +287,11 @@ public final class Task {
         }
         boolean isIsolated =
                 !(failure instanceof UnsupportedFormatException) && failureBackoff.recordFailure(host.getNowMs()) == 0;
-        return leave(isIsolated ? null : new Fault(Fault.Kind.COPY, reason), host);
+        return leavePhase(isIsolated ? null : new Fault(Fault.Kind.COPY, reason), host);
     }
 
     /** Leaves the current phase, towards {@link Halted} if there is a {@code fault} and else towards {@link Closed}. */
-    private Phase leave(@Nullable Fault fault, TaskHost host) {
+    private Phase leavePhase(@Nullable Fault fault, TaskHost host) {
         Suspension suspension;
         if (phase instanceof Running running) {
             suspension = new Suspension(running.task().getLease(), running.task());

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One life of the production worker on the simulated log and disk, from its start to its crash. */
+/** One run of the production worker on the simulated log and disk, from its start to its crash. */
 final class DriverWorker {
     static final long COMMIT_INTERVAL_MS = 100;
 

@@ -53,7 +53,7 @@ record ImportTopic(Admin admin, String applicationId, TopicDescription descripti
 
     /**
      * Waits until the workers have committed every batch that the topic has now. The consumer group's offsets are copies
-     * of committed positions, so they can trail the truth but never lead it.
+     * of committed positions, so they can be behind the commits but never ahead of them.
      *
      * @return false if the workers made no progress for {@code timeout}
      */

@@ -69,7 +69,10 @@ public final class ChangelogSource implements AutoCloseable {
         return changelog.log().getOffsets(changelog.partition()).join();
     }
 
-    /** Returns the last commit below the last stable offset, or null. */
+    /**
+     * Returns the last commit below the last stable offset, or null. Unlike a worker's {@code RebuildStartSearch}, it
+     * does not wait for an open transaction, which a tool does not fence.
+     */
     public static @Nullable CommittedRecord findLastCommit(Changelog changelog) {
         OffsetRange range = getOffsets(changelog);
         AtomicReference<@Nullable CommittedRecord> last = new AtomicReference<>();

@@ -77,7 +77,7 @@ public final class KafkaFixture extends LogFixture {
         return producer::abortTransaction;
     }
 
-    /** Returns an initialised transactional producer, which the fixture closes. */
+    /** Returns an initialized transactional producer, which the fixture closes. */
     KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
         KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(
                 Map.of(

@@ -122,7 +122,7 @@ class SecuredBrokerIT {
 
         try (PaymentsJob job =
                 new PaymentsJob(cluster, directory, "secured", 4, Duration.ofDays(7), Workload.DEFAULT)) {
-            grant(readDocumentedAcls("secured", job.getInputTopic(), job.getOutputTopic()));
+            createAcls(readDocumentedAcls("secured", job.getInputTopic(), job.getOutputTopic()));
             ChildProcess worker = cluster.startProcess("worker", createCommand(job, clientSettings), Map.of());
             job.sendEvents(2_000);
             job.checkResults();
@@ -165,7 +165,7 @@ class SecuredBrokerIT {
                 List<AclBinding> acls = readDocumentedAcls(
                         id, topics.inputs().get(0), topics.outputs().get(0));
                 AclBinding removed = omitted < aclCount ? acls.remove(omitted) : null;
-                grant(acls);
+                createAcls(acls);
                 fixture.settings.putAll(clientSettings);
                 if (removed == null) {
                     useEveryOperation(fixture, topics);
@@ -228,7 +228,7 @@ class SecuredBrokerIT {
         return acls;
     }
 
-    private static void grant(List<AclBinding> acls) {
+    private static void createAcls(List<AclBinding> acls) {
         getResult(cluster.getAdmin().createAcls(acls).all());
         await().pollDelay(Duration.ZERO)
                 .atMost(Duration.ofMinutes(2))

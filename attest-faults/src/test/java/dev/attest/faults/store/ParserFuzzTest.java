@@ -44,7 +44,7 @@ class ParserFuzzTest {
 
     @Test
     void manifestParserRefusesCleanly() {
-        fuzz(() -> {
+        runFuzzAttempts(() -> {
             SimulatedDisk disk = ORIGINAL.disk().copy(0);
             byte[] manifest = disk.readFile(PopulatedDisk.MANIFEST);
             mutateBytes(manifest, 8, manifest.length - 8);
@@ -56,7 +56,7 @@ class ParserFuzzTest {
     @Test
     void runParsersRefuseCleanly() {
         List<Path> runs = PopulatedDisk.listRuns(ORIGINAL.disk());
-        fuzz(() -> {
+        runFuzzAttempts(() -> {
             SimulatedDisk disk = ORIGINAL.disk().copy(0);
             Path run = runs.get(random.nextInt(runs.size()));
             byte[] content = disk.readFile(run);
@@ -81,7 +81,7 @@ class ParserFuzzTest {
     @Test
     void commitRecordParserRefusesCleanly() {
         List<CommittedRecord> records = ORIGINAL.log().readFrom(0);
-        fuzz(() -> {
+        runFuzzAttempts(() -> {
             byte[] part = records.get(random.nextInt(records.size()))
                     .record()
                     .encodeParts(1 << 20)
@@ -101,7 +101,7 @@ class ParserFuzzTest {
         });
     }
 
-    private void fuzz(Runnable attempt) {
+    private void runFuzzAttempts(Runnable attempt) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
             long startBytes = threads.getCurrentThreadAllocatedBytes();

@@ -21,8 +21,8 @@ final class FingerprintMap {
     long select(String first, String second) {
         highBits = 1;
         lowBits = 2;
-        absorb(first);
-        absorb(second);
+        hashText(first);
+        hashText(second);
         lowBits &= ~VALUE_MASK;
         wordIndex = findSlot(highBits, lowBits);
         return words[wordIndex + 1] & VALUE_MASK;
@@ -40,7 +40,7 @@ final class FingerprintMap {
         }
     }
 
-    private void absorb(String text) {
+    private void hashText(String text) {
         long block = text.length();
         for (int index = 0; index < text.length(); index++) {
             if (index % 4 == 0) {

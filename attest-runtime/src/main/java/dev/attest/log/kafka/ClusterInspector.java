@@ -37,12 +37,12 @@ final class ClusterInspector {
     }
 
     CompletableFuture<String> getClusterId() {
-        return Futures.adapt(admin.describeCluster().clusterId());
+        return Futures.toCompletableFuture(admin.describeCluster().clusterId());
     }
 
     CompletableFuture<ClusterState> describeCluster(List<String> topicNames) {
-        var brokers = Futures.adapt(admin.describeCluster().nodes());
-        var features = Futures.adapt(admin.describeFeatures().featureMetadata());
+        var brokers = Futures.toCompletableFuture(admin.describeCluster().nodes());
+        var features = Futures.toCompletableFuture(admin.describeFeatures().featureMetadata());
         var metadataVersions = brokers.thenCompose(this::getMetadataVersions);
         var topics = describeTopics(
                 Stream.concat(topicNames.stream(), Stream.of(ClusterState.TRANSACTION_LOG))
@@ -73,21 +73,21 @@ final class ClusterInspector {
             Class<?>[] absence = name.equals(ClusterState.TRANSACTION_LOG)
                     ? new Class<?>[] {UnknownTopicOrPartitionException.class, TopicAuthorizationException.class}
                     : new Class<?>[] {UnknownTopicOrPartitionException.class};
-            var description = Futures.tolerate(Objects.requireNonNull(descriptions.get(name)), absence);
-            var config = Futures.tolerate(Objects.requireNonNull(configs.get(createResource(name))), absence);
+            var description = Futures.ignoreErrors(Objects.requireNonNull(descriptions.get(name)), absence);
+            var config = Futures.ignoreErrors(Objects.requireNonNull(configs.get(createResource(name))), absence);
             states.put(
                     name,
-                    Futures.translate(
+                    Futures.translateFailure(
                             "describe topic " + name + " and its settings",
                             () -> description.thenCombine(
                                     config,
                                     (topic, settings) -> topic.flatMap(
                                             found -> settings.map(entries -> new TopicState(found, toMap(entries)))))));
         }
-        return Futures.collect(states)
+        return Futures.collectValues(states)
                 .thenCompose(found -> retryCount == 0 || found.keySet().containsAll(names)
                         ? CompletableFuture.completedFuture(found)
-                        : Futures.delay(100).thenCompose(unused -> describeTopics(names, retryCount - 1)));
+                        : Futures.createDelay(100).thenCompose(unused -> describeTopics(names, retryCount - 1)));
     }
 
     /** Skips a broker that does not respond, unless none does: a dead broker must not delay a worker's start. */
@@ -98,15 +98,15 @@ final class ClusterInspector {
                     new DescribeFeaturesOptions().nodeId(broker.id()).timeoutMs(BROKER_TIMEOUT_MS);
             versions.put(
                     broker.id(),
-                    Futures.tolerate(
+                    Futures.ignoreErrors(
                             admin.describeFeatures(options)
                                     .featureMetadata()
                                     .thenApply(ClusterInspector::getMetadataVersion),
                             TimeoutException.class));
         }
-        return Futures.collect(versions)
+        return Futures.collectValues(versions)
                 .thenCompose(found -> found.isEmpty()
-                        ? Futures.adapt(admin.describeFeatures().featureMetadata())
+                        ? Futures.toCompletableFuture(admin.describeFeatures().featureMetadata())
                                 .thenApply(features -> new TreeMap<>(Map.of(-1, getMetadataVersion(features))))
                         : CompletableFuture.completedFuture(found));
     }

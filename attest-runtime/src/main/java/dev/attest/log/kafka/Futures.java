@@ -22,7 +22,7 @@ final class Futures {
     private Futures() {}
 
     /** Returns a future that fails with a {@link LogException} which names {@code operation} and the cause. */
-    static <T> CompletableFuture<T> translate(String operation, Supplier<? extends CompletionStage<T>> call) {
+    static <T> CompletableFuture<T> translateFailure(String operation, Supplier<? extends CompletionStage<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
             call.get().whenComplete((value, error) -> {
@@ -38,22 +38,22 @@ final class Futures {
         return result;
     }
 
-    static <T> CompletableFuture<T> adapt(KafkaFuture<T> future) {
+    static <T> CompletableFuture<T> toCompletableFuture(KafkaFuture<T> future) {
         return future.toCompletionStage().toCompletableFuture();
     }
 
     /** Returns a future that is empty if {@code future} fails with one of {@code errorTypes}. */
-    static <T> CompletableFuture<Optional<T>> tolerate(KafkaFuture<T> future, Class<?>... errorTypes) {
-        return adapt(future).handle((value, error) -> {
-            if (error != null && Arrays.stream(errorTypes).noneMatch(type -> type.isInstance(unwrap(error)))) {
-                throw new CompletionException(unwrap(error));
+    static <T> CompletableFuture<Optional<T>> ignoreErrors(KafkaFuture<T> future, Class<?>... errorTypes) {
+        return toCompletableFuture(future).handle((value, error) -> {
+            if (error != null && Arrays.stream(errorTypes).noneMatch(type -> type.isInstance(unwrapCause(error)))) {
+                throw new CompletionException(unwrapCause(error));
             }
             return Optional.ofNullable(value);
         });
     }
 
     /** Returns the values of those {@code futures} that have one, by key. */
-    static <K, V> CompletableFuture<NavigableMap<K, V>> collect(Map<K, CompletableFuture<Optional<V>>> futures) {
+    static <K, V> CompletableFuture<NavigableMap<K, V>> collectValues(Map<K, CompletableFuture<Optional<V>>> futures) {
         return CompletableFuture.allOf(futures.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> {
                     NavigableMap<K, V> values = new TreeMap<>();
@@ -62,18 +62,18 @@ final class Futures {
                 });
     }
 
-    static CompletableFuture<Void> delay(long delayMs) {
+    static CompletableFuture<Void> createDelay(long delayMs) {
         return CompletableFuture.runAsync(
                 () -> {}, CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run));
     }
 
     static LogException createFailure(String operation, Throwable error) {
-        Throwable cause = unwrap(error);
-        return new LogException("Cannot " + operation + ": " + describe(cause), cause);
+        Throwable cause = unwrapCause(error);
+        return new LogException("Cannot " + operation + ": " + describeError(cause), cause);
     }
 
     /** Kafka clients often put the reason in the innermost cause only. */
-    static String describe(Throwable error) {
+    static String describeError(Throwable error) {
         Throwable root = error;
         while (root.getCause() != null) {
             root = root.getCause();
@@ -81,9 +81,9 @@ final class Futures {
         return error.getCause() == null ? error.toString() : error.getMessage() + " (" + root + ")";
     }
 
-    static Throwable unwrap(Throwable error) {
+    static Throwable unwrapCause(Throwable error) {
         boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
-        return isWrapper && error.getCause() != null ? unwrap(error.getCause()) : error;
+        return isWrapper && error.getCause() != null ? unwrapCause(error.getCause()) : error;
     }
 
     static Thread createThread(String name, Runnable task) {

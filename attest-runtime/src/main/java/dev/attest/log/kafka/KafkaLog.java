@@ -58,7 +58,7 @@ public final class KafkaLog implements Log {
             failoverAdmin = Admin.create(settings.createAdminSettings("failover"));
             backgroundAdmin = Admin.create(settings.createAdminSettings("background"));
         } catch (KafkaException e) {
-            throw new ConfigurationException("Cannot create a Kafka client: " + Futures.describe(e), e);
+            throw new ConfigurationException("Cannot create a Kafka client: " + Futures.describeError(e), e);
         }
         fencer = new SessionFencer(failoverAdmin, settings.createAdminSettings("fence"));
         children.add(fencer);
@@ -104,7 +104,7 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value) {
-        return Futures.translate(
+        return Futures.translateFailure(
                 "append to " + partition,
                 () -> getAppender(partition.topic()).append(partition.partition(), key, value));
     }
@@ -117,10 +117,10 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<TransactionWriter> openWriter(UUID sessionId) {
 
-        return Futures.translate(
+        return Futures.translateFailure(
                 "start session " + sessionId,
                 () -> addChild(() -> new KafkaTransactionWriter(() -> markerGuard, children::remove))
-                        .initialise(
+                        .initialize(
                                 () -> new TransactionalProducer(
                                         settings.createWriterSettings(topics.getTransactionalId(sessionId)),
                                         topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE)),
@@ -129,23 +129,23 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
-        return Futures.translate(
+        return Futures.translateFailure(
                 "fence session " + sessionId, () -> fencer.fence(topics.getTransactionalId(sessionId)));
     }
 
     @Override
     public CompletableFuture<OffsetRange> getOffsets(TopicPartition partition) {
-        return Futures.translate("list the offsets of " + partition, () -> offsetLookup.getOffsets(partition));
+        return Futures.translateFailure("list the offsets of " + partition, () -> offsetLookup.getOffsets(partition));
     }
 
     @Override
     public CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset) {
-        return Futures.translate("delete the records of " + partition + " before offset " + offset, () -> {
+        return Futures.translateFailure("delete the records of " + partition + " before offset " + offset, () -> {
             // The admin client reads -1 as the high watermark.
             if (offset < 0) {
                 throw new IllegalArgumentException("offset is negative");
             }
-            return Futures.adapt(backgroundAdmin
+            return Futures.toCompletableFuture(backgroundAdmin
                     .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
                     .all());
         });
@@ -154,7 +154,7 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<LogDescription> describeTopics(List<String> names) {
         ClusterInspector inspector = new ClusterInspector(backgroundAdmin);
-        return Futures.translate(
+        return Futures.translateFailure(
                 "describe topics " + names,
                 () -> inspector
                         .getClusterId()
@@ -165,7 +165,7 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<List<String>> findUnsafeSettings() {
-        return Futures.translate(
+        return Futures.translateFailure(
                 "check the Kafka cluster",
                 () -> new ClusterInspector(backgroundAdmin)
                         .describeCluster(topics.listAll())

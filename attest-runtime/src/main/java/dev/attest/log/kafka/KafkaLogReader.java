@@ -220,7 +220,7 @@ final class KafkaLogReader implements LogReader, Client {
 
     /** The consumer names a corrupt batch's partition in the message only. */
     private void failAffectedCursors(KafkaException error) {
-        List<String> words = List.of(Futures.describe(error).split("[\\s=,]|\\. "));
+        List<String> words = List.of(Futures.describeError(error).split("[\\s=,]|\\. "));
         List<QueueCursor> named = assigned.values().stream()
                 .filter(cursor -> error instanceof TopicAuthorizationException denied
                         ? denied.unauthorizedTopics().contains(cursor.partition.topic())

@@ -36,10 +36,10 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         this.onClose = onClose;
     }
 
-    CompletableFuture<TransactionWriter> initialise(Supplier<TransactionalProducer> factory, List<String> topics) {
+    CompletableFuture<TransactionWriter> initialize(Supplier<TransactionalProducer> factory, List<String> topics) {
         return submit(() -> {
             producer = factory.get();
-            producer.initialise(topics);
+            producer.initialize(topics);
             return this;
         });
     }
@@ -47,7 +47,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     @Override
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
-        return Futures.translate(
+        return Futures.translateFailure(
                 "commit a transaction",
                 () -> submit(() -> {
                     MarkerGuard guard = guardSource.get();

@@ -31,10 +31,10 @@ final class OffsetLookup {
         }
         pending.add(partition);
         // The two lookups are not atomic, so the start can pass an end that was read earlier.
-        return pendingResults.thenCompose(results -> Futures.adapt(
+        return pendingResults.thenCompose(results -> Futures.toCompletableFuture(
                         results.starts().partitionResult(partition))
                 .thenCombine(
-                        Futures.adapt(results.ends().partitionResult(partition)),
+                        Futures.toCompletableFuture(results.ends().partitionResult(partition)),
                         (start, end) -> new OffsetRange(start.offset(), Math.max(start.offset(), end.offset()))));
     }
 

@@ -41,7 +41,7 @@ final class OffsetPublisher {
             LOG.warn(
                     "Cannot copy offsets to consumer group {}, so lag tools show old values: {}",
                     groupId,
-                    Futures.describe(error));
+                    Futures.describeError(error));
         }
         isFailing = error != null;
         isInFlight = false;

@@ -95,7 +95,7 @@ final class Provisioner {
                 if (!created.containsKey(topic.name())) {
                     results.put(
                             topic.name(),
-                            Futures.adapt(admin.createTopics(
+                            Futures.toCompletableFuture(admin.createTopics(
                                                     List.of(topic),
                                                     new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MS))
                                             .all())
@@ -113,7 +113,7 @@ final class Provisioner {
     }
 
     private static @Nullable Void ignoreRace(Throwable failure) {
-        Throwable cause = Futures.unwrap(failure);
+        Throwable cause = Futures.unwrapCause(failure);
         if (cause instanceof TopicExistsException || cause instanceof TimeoutException) {
             return null;
         }
@@ -132,10 +132,10 @@ final class Provisioner {
         try {
             return future.join();
         } catch (CompletionException e) {
-            Throwable cause = Futures.unwrap(e);
+            Throwable cause = Futures.unwrapCause(e);
             Object servers = config.getOverrides(KafkaScope.ADMIN).get(AttestConfig.BOOTSTRAP_SERVERS);
             throw new ConfigurationException(
-                    "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describe(cause)),
+                    "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describeError(cause)),
                     cause);
         }
     }

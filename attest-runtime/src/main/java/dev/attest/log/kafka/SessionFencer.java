@@ -71,7 +71,7 @@ final class SessionFencer implements Client {
     }
 
     private boolean tryFence(String transactionalId) throws ExecutionException, InterruptedException {
-        TransactionDescription session = Futures.tolerate(
+        TransactionDescription session = Futures.ignoreErrors(
                         admin.describeTransactions(List.of(transactionalId)).description(transactionalId),
                         TransactionalIdNotFoundException.class)
                 .get()

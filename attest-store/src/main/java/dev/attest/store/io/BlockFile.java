@@ -134,12 +134,6 @@ public final class BlockFile implements AutoCloseable {
         return new ByteReader(target, skipCount, skipCount + byteCount);
     }
 
-    /** Returns a buffered sequential reader of the bytes from {@code start} to {@code end}. */
-    public BlockFileInput openInput(long start, long end) {
-        checkRange(start, end);
-        return new BlockFileInput(this, start, end, MAX_BLOCKS_PER_READ);
-    }
-
     /** Verifies the blocks from {@code firstBlockIndex} up to {@code endBlockIndex}. */
     public void verifyBlocks(long firstBlockIndex, long endBlockIndex) {
         byte[] buffer = new byte[(int) Math.min(MAX_BLOCKS_PER_READ, endBlockIndex - firstBlockIndex) * BLOCK_BYTES];

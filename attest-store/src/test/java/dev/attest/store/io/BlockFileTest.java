@@ -32,13 +32,6 @@ class BlockFileTest {
                 int end = random.nextInt(start, length + 1);
                 byte[] expected = Arrays.copyOfRange(content, start, end);
                 assertThat(file.read(start, end - start).readBytes(end - start)).isEqualTo(expected);
-                BlockFileInput input = file.openInput(start, end);
-                ByteWriter actual = new ByteWriter(0);
-                while (input.getRemaining() > 0) {
-                    int byteCount = (int) Math.min(input.getRemaining(), random.nextInt(9000));
-                    actual.writeBytes(input.require(byteCount).readBytes(byteCount), 0, byteCount);
-                }
-                assertThat(actual.toByteArray()).isEqualTo(expected);
             }
             assertThatThrownBy(() -> file.read(length, 1)).isInstanceOf(CorruptionException.class);
         }

@@ -26,7 +26,7 @@ import org.apache.kafka.common.errors.RetriableException;
  * <ol>
  *   <li>A session begins a transaction only after the markers of its previous one are replicated ({@link
  *       #waitForMarkers}). No marker ever covers two transactions.
- *   <li>A fence aborts instead of initialising the ID again ({@code SessionFencer}), so the coordinator keeps the
+ *   <li>A fence aborts instead of initializing the ID again ({@code SessionFencer}), so the coordinator keeps the
  *       outcome of the session's last transaction ({@link TransactionOutcome}).
  *   <li>Any worker writes a missing marker with that outcome ({@link MarkerRepair}).
  * </ol>

@@ -63,7 +63,7 @@ final class MarkerRepair implements Runnable {
                 Thread.sleep(MIN_OPEN_TIME_MS);
                 for (OpenTransaction transaction : retainOpen(open)) {
                     try {
-                        repair(transaction);
+                        repairMarker(transaction);
                     } catch (ExecutionException | IOException | KafkaException e) {
                         LOG.warn(
                                 "Cannot check or write the marker of {}; retrying later: {}",
@@ -78,7 +78,8 @@ final class MarkerRepair implements Runnable {
         }
     }
 
-    private void repair(OpenTransaction transaction) throws ExecutionException, InterruptedException, IOException {
+    private void repairMarker(OpenTransaction transaction)
+            throws ExecutionException, InterruptedException, IOException {
         ListTransactionsOptions filter =
                 new ListTransactionsOptions().filterProducerIds(List.of(transaction.producerId()));
         for (TransactionListing listing : admin.listTransactions(filter).all().get()) {
@@ -89,7 +90,8 @@ final class MarkerRepair implements Runnable {
             TransactionDescription session =
                     admin.describeTransactions(List.of(id)).description(id).get();
             TransactionOutcome outcome = session.producerId() == transaction.producerId()
-                    ? TransactionOutcome.infer(transaction.producerEpoch(), session.state(), session.producerEpoch())
+                    ? TransactionOutcome.inferOutcome(
+                            transaction.producerEpoch(), session.state(), session.producerEpoch())
                     : TransactionOutcome.UNKNOWN;
             if (outcome == TransactionOutcome.PENDING
                     || retainOpen(Set.of(transaction)).isEmpty()) {

@@ -8,7 +8,7 @@ enum TransactionOutcome {
     ABORTED,
     /** The coordinator has not finished the transaction, or its fence, yet. */
     PENDING,
-    /** The ID was initialised again, which erases the outcome. */
+    /** The ID was initialized again, which erases the outcome. */
     UNKNOWN;
 
     /**
@@ -17,7 +17,7 @@ enum TransactionOutcome {
      *
      * @param transactionEpoch the producer epoch of the transaction's records
      */
-    static TransactionOutcome infer(int transactionEpoch, TransactionState sessionState, int sessionEpoch) {
+    static TransactionOutcome inferOutcome(int transactionEpoch, TransactionState sessionState, int sessionEpoch) {
         int endCount = sessionEpoch - transactionEpoch;
         return switch (sessionState) {
             case COMPLETE_COMMIT -> endCount == 1 ? COMMITTED : UNKNOWN;

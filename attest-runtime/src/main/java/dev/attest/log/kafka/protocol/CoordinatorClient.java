@@ -40,7 +40,7 @@ final class CoordinatorClient {
     }
 
     /** Returns the epoch of the first transaction. Gives up after {@code max.block.ms}. */
-    ProducerEpoch initialise() throws InterruptedException {
+    ProducerEpoch initialize() throws InterruptedException {
         InitProducerIdRequestData request = new InitProducerIdRequestData()
                 .setTransactionalId(transactionalId)
                 .setTransactionTimeoutMs(config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG))

@@ -16,7 +16,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One transactional ID, initialised once, on the caller's thread. It never aborts: after any exception the outcome is
+ * One transactional ID, initialized once, on the caller's thread. It never aborts: after any exception the outcome is
  * unknown, and the caller closes it.
  */
 public final class TransactionalProducer implements AutoCloseable {
@@ -51,16 +51,16 @@ public final class TransactionalProducer implements AutoCloseable {
     }
 
     /** Also loads the metadata of {@code topics} , so that the first commit does not wait for it. */
-    public void initialise(List<String> topics) throws InterruptedException {
+    public void initialize(List<String> topics) throws InterruptedException {
         topics.forEach(connections::addTopic);
-        epoch = coordinator.initialise();
+        epoch = coordinator.initialize();
     }
 
     /** Blocks until the transaction, which has at least one record, is committed. Each record names its partition. */
     public Offsets commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
             throws InterruptedException {
-        ProducerEpoch current = Objects.requireNonNull(epoch, "the producer is not initialised, or has failed");
+        ProducerEpoch current = Objects.requireNonNull(epoch, "the producer is not initialized, or has failed");
         epoch = null;
         Map<TopicPartition, PartitionWrite> writes =
                 encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords)), current);

@@ -20,6 +20,6 @@ class TransactionOutcomeTest {
         "EMPTY, 9, UNKNOWN"
     })
     void infersTheOutcomeOfEpochSeven(TransactionState state, int sessionEpoch, TransactionOutcome expected) {
-        assertThat(TransactionOutcome.infer(7, state, sessionEpoch)).isEqualTo(expected);
+        assertThat(TransactionOutcome.inferOutcome(7, state, sessionEpoch)).isEqualTo(expected);
     }
 }
