@@ -41,3 +41,14 @@ The first rule got stuck because a worker with one leader never accepts a second
 ## 100 processes on one machine
 
 256 tasks, 3 brokers, 150 events/s, at a load average of up to 185 on 32 cores; a single run, without a check of the results. No live worker was declared dead or fenced. The coordinator used 0.10 cores and another worker 0.07. The last task ran again 1.5 s after killing a worker or the coordinator, and 2.7 s after the first of ten kills that took 0.8 s in all. At the start, half of the placements timed out twice on the overloaded brokers and were planned again.
+
+## A check on Kafka that fails on one worker
+
+Its copies halt, and the coordinator leaves a halted task where it is, so those tasks stopped for good. `FailedCheckTest` has two simulated workers and covers both a local and a common failure.
+
+| Option | Result |
+| --- | --- |
+| Report the copies as blocked, like a failing disk | Not tried: a common failure would keep every task off every worker for 5 minutes |
+| Count the failure as a stall | Workers check up to 30 s apart, so in a common failure the first one lost its tasks |
+| Also keep that stall below the progress timeout for one check interval | Nothing moved during a common failure, but after the repair the last worker to pass its check was evicted |
+| Also evict nobody for half a timeout after most workers were stalled (adopted) | Both cases pass |
