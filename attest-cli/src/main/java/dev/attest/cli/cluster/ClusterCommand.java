@@ -47,7 +47,7 @@ public final class ClusterCommand {
             throw new IllegalArgumentException("--workers (" + workerCount + ") must be at least 0, and --partitions ("
                     + partitionCount + ") at least 1");
         }
-        Path directory = Files.createDirectories(givenDirectory).toRealPath();
+        Path directory = createDirectory(givenDirectory);
         ClusterProcesses recorded = new ClusterProcesses(directory);
         if (recorded.listNames().stream()
                 .anyMatch(name -> recorded.findProcess(name).isPresent())) {
@@ -103,6 +103,14 @@ public final class ClusterCommand {
             @Option(names = "--partitions", paramLabel = "N", required = true) int partitionCount) {
         try (Admin admin = connection.connectAdmin()) {
             PaymentsCluster.createTopics(admin, job, partitionCount);
+        }
+    }
+
+    private static Path createDirectory(Path directory) {
+        try {
+            return Files.createDirectories(directory).toRealPath();
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot create --directory " + directory + ": " + e, e);
         }
     }
 

@@ -40,6 +40,7 @@ final class Diagnosis {
             System.out.println(OPTIONS);
         } else if (changes.isEmpty()) {
             System.out.println("No halt is published, and the topics match the identity records.");
+            System.out.println("A disk or a processor can still halt one copy: 'attest status' shows those halts.");
         }
         return !halted.isEmpty() || !changes.isEmpty();
     }
