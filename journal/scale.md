@@ -1,0 +1,27 @@
+# What separate machines showed
+
+**Problem.** The simulation and the tests on one machine cover neither real power loss, nor 2,048 partitions with real state, nor the start of hundreds of processes. `docs/cluster-tests.md` has the figures; this entry has what went wrong.
+
+## Shape of the test
+
+5 GB per worker is about 16 billion IDs, and their changelog is about 1 TB at replication factor 3. A machine had 24 GB of disk, so the 12 large brokers of the prototypes were impossible. The options were a smaller state on few brokers, replication factor 1, or many small brokers. We kept the state and the replication factor and took 78 brokers. That is the worst case for the transaction cost unless tasks are grouped by leader, and they were not: grouping waits for two minutes of stable leaders and for optional moves, and the cluster had just been restarted. We therefore do not know what p99 a grouped placement on 12 large brokers gives; the prototypes suggest 210-300 ms. Brokers used about 1.1 cores each, plus 0.7 for the network tunnel. Workers used 0.3.
+
+With Zipf 1, the largest merchant alone would have needed 15 GB on one disk, so the skew was 0.8.
+
+## Findings
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| In the first fault run (201 faults), four waits of 30-46 s, each after a broker fault | The load generator and the checker used Kafka's default request timeout of 30 s. The brokers' `replica.lag.time.max.ms` of 30 s was a second suspect | Both shortened. Our first guess, a timeout in the workers, was wrong |
+| In that run, a steady maximum of 500 ms and stalls of 2.2-2.9 s | Brokers of 2 cores were saturated | 6 cores in the second run |
+| At the first start of 160 workers, 15 tasks did not run for minutes | A claim's append timed out, the worker wrote its tombstone, and the claim then arrived. The coordinator revokes such a claim only after two progress timeouts, which had been raised for the import. The simulation had this interleaving, but only asked for eventual progress | `LateClaims`: a worker removes its own late claim at once |
+| The import reached 10 M IDs/s, with the producers waiting for buffers | 32 MB over 2,048 partitions gave 16 KB records | Batches of up to 256 KB: 13-20 M IDs/s, then limited by the slowest brokers |
+| Waits of 12 and 16 s, beginning about 10 s after a worker had restarted | Its copies had caught up, so balancing gave the tasks back. We infer, without a profile, that its filters (about 350 MB) were still loading, so that lookups read them from disk. One such worker also missed its heartbeats | A copy is a standby only when `TaskStore.isWarm` |
+| A third of 1,000 workers exited with a timeout in `createTopics` | Each retried every 2 s with 2,048 explicit assignments, which kept the controller busy after the topics existed | One attempt per round, then look whether the topics exist |
+| Seven workers that started a second before the others took 290 tasks each, and handing them over ran at 5 tasks/s | The first placement waits for one quiet failure timeout, and at most 32 handovers run at once | Not changed. An empty task could move without warming |
+| After a restart of all 160 workers, 1,800 tasks changed owners | Whichever copy returns first gets the task | Not changed: it gives the shortest stall, but it undoes the grouping by leader |
+
+## Not done
+
+- A broker count and size like the user's, and a steady p99 after grouping by leader.
+- Repeating the two large runs with the changes above.
