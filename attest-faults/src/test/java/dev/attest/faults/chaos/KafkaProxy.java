@@ -37,6 +37,13 @@ final class KafkaProxy implements AutoCloseable {
         return thread;
     });
 
+    private volatile long connectionDelayMs;
+
+    /** Delays the first request of each new connection, as TLS and SASL handshakes do on a slow network. */
+    void setConnectionDelayMs(long connectionDelayMs) {
+        this.connectionDelayMs = connectionDelayMs;
+    }
+
     /** Starts to forward {@code proxyPort} to {@code brokerPort}. */
     void addBroker(int brokerId, int proxyPort, int brokerPort) {
         try {
@@ -93,6 +100,7 @@ final class KafkaProxy implements AutoCloseable {
         // The broker answers the requests that it has received, and then closes the connection.
         try (Closeable unused = broker::shutdownOutput) {
             DataInputStream input = openInput(client);
+            Thread.sleep(connectionDelayMs);
             while (true) {
                 byte[] frame = readFrame(input);
                 RequestHeader header = RequestHeader.parse(getPayload(frame));

@@ -48,16 +48,7 @@ final class SessionFencer implements Client {
         return CompletableFuture.runAsync(
                 () -> {
                     try {
-                        long startNanos = System.nanoTime();
-                        for (long delayMs = 1;
-                                !tryFence(transactionalId);
-                                delayMs = Math.min(delayMs + 1, MAX_POLL_INTERVAL_MS)) {
-                            if (System.nanoTime() - startNanos > TIMEOUT_NANOS) {
-                                throw new TimeoutException(
-                                        "the coordinator did not finish the session's last transaction");
-                            }
-                            Thread.sleep(delayMs);
-                        }
+                        fenceSession(transactionalId);
                     } catch (ExecutionException | InterruptedException e) {
                         throw new CompletionException(e);
                     }
@@ -70,7 +61,34 @@ final class SessionFencer implements Client {
         executor.shutdownNow();
     }
 
-    private boolean tryFence(String transactionalId) throws ExecutionException, InterruptedException {
+    /** A new client can select a bootstrap server that is silent, so the first connect timeouts are short. */
+    private void fenceSession(String transactionalId) throws ExecutionException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+        for (long connectTimeoutMs = BrokerConnections.CONNECT_TIMEOUT_MS;
+                ;
+                connectTimeoutMs = Math.min(2 * connectTimeoutMs, BrokerConnections.MAX_CONNECT_TIMEOUT_MS)) {
+            // The attempts share a connection: a session can commit, and change its epoch, during each handshake.
+            try (BrokerConnections connections = new BrokerConnections(config, connectTimeoutMs)) {
+                for (long delayMs = 1;
+                        !tryFence(transactionalId, connections);
+                        delayMs = Math.min(delayMs + 1, MAX_POLL_INTERVAL_MS)) {
+                    if (System.nanoTime() - deadlineNanos > 0) {
+                        throw new TimeoutException("the coordinator did not finish the session's last transaction");
+                    }
+                    Thread.sleep(delayMs);
+                }
+                return;
+            } catch (IOException e) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new TimeoutException("no answer from the coordinator of " + transactionalId, e);
+                }
+                Thread.sleep(MAX_POLL_INTERVAL_MS);
+            }
+        }
+    }
+
+    private boolean tryFence(String transactionalId, BrokerConnections connections)
+            throws ExecutionException, IOException, InterruptedException {
         TransactionDescription session = Futures.ignoreErrors(
                         admin.describeTransactions(List.of(transactionalId)).description(transactionalId),
                         TransactionalIdNotFoundException.class)
@@ -83,29 +101,27 @@ final class SessionFencer implements Client {
         }
         return switch (session.state()) {
             case PREPARE_ABORT, COMPLETE_ABORT -> true;
-            case ONGOING, COMPLETE_COMMIT -> tryAbort(transactionalId, session);
+            case ONGOING, COMPLETE_COMMIT -> tryAbort(transactionalId, session, connections);
             default -> false;
         };
     }
 
     /** Returns false if the session's state or its coordinator may have changed since {@code session}. */
-    private boolean tryAbort(String transactionalId, TransactionDescription session) throws InterruptedException {
+    private static boolean tryAbort(
+            String transactionalId, TransactionDescription session, BrokerConnections connections)
+            throws IOException, InterruptedException {
         EndTxnRequestData request = new EndTxnRequestData()
                 .setTransactionalId(transactionalId)
                 .setProducerId(session.producerId())
                 .setProducerEpoch((short) session.producerEpoch())
                 .setCommitted(false);
-        try (BrokerConnections connections = new BrokerConnections(config)) {
-            Errors error = ((EndTxnResponse) connections.call(
-                            session.coordinatorId(),
-                            new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true)))
-                    .error();
-            if (error.exception() instanceof AuthorizationException denied) {
-                throw denied;
-            }
-            return error == Errors.NONE;
-        } catch (IOException e) {
-            return false;
+        Errors error = ((EndTxnResponse) connections.call(
+                        session.coordinatorId(),
+                        new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true)))
+                .error();
+        if (error.exception() instanceof AuthorizationException denied) {
+            throw denied;
         }
+        return error == Errors.NONE;
     }
 }

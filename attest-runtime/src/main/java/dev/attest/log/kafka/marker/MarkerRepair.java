@@ -129,7 +129,7 @@ final class MarkerRepair implements Runnable {
                 TransactionResult.forId(outcome == TransactionOutcome.COMMITTED),
                 List.of(partition),
                 /* transactionVersion= */ (short) 0);
-        try (BrokerConnections connections = new BrokerConnections(config)) {
+        try (BrokerConnections connections = new BrokerConnections(config, BrokerConnections.MAX_CONNECT_TIMEOUT_MS)) {
             for (Errors error : connections
                     .call(leader == null ? -1 : leader.id(), new WriteTxnMarkersRequest.Builder(List.of(marker)))
                     .errorCounts()

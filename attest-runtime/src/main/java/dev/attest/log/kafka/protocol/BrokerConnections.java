@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections with one request in flight each, and the leaders of the topics in use. One thread calls it. */
 public final class BrokerConnections implements AutoCloseable {
-    private static final long CONNECT_TIMEOUT_MS = 500;
+    /** For a caller that can then select another broker, or whose next call continues the handshake. */
+    public static final long CONNECT_TIMEOUT_MS = 500;
+
+    /** Covers TLS and SASL handshakes with a bootstrap server and then with the broker, on a slow network. */
+    public static final long MAX_CONNECT_TIMEOUT_MS = 8_000;
 
     private final Map<String, Uuid> topicIds = new HashMap<>();
     private final Set<String> topics = new HashSet<>();
@@ -38,9 +42,11 @@ public final class BrokerConnections implements AutoCloseable {
     private final Metadata metadata;
     private final NetworkClient client;
     private final int requestTimeoutMs;
+    private final long connectTimeoutMs;
 
-    /** {@code config} is that of any Kafka client. */
-    public BrokerConnections(AbstractConfig config) {
+    /** {@code config} is that of any Kafka client. A call waits up to {@code connectTimeoutMs} for its connection. */
+    public BrokerConnections(AbstractConfig config, long connectTimeoutMs) {
+        this.connectTimeoutMs = connectTimeoutMs;
         LogContext logContext = new LogContext("[" + config.getString("client.id") + "] ");
         List<String> servers = config.getList("bootstrap.servers");
         requestTimeoutMs = config.getInt("request.timeout.ms");
@@ -80,7 +86,7 @@ public final class BrokerConnections implements AutoCloseable {
     /** Blocks for the response of the first broker from {@code selector} that has a connection. */
     AbstractResponse call(Supplier<@Nullable Node> selector, AbstractRequest.Builder<?> request)
             throws IOException, InterruptedException {
-        long deadlineMs = getNowMs() + CONNECT_TIMEOUT_MS;
+        long deadlineMs = getNowMs() + connectTimeoutMs;
         Node broker = selector.get();
         while (broker == null || !connect(broker)) {
             if (getNowMs() > deadlineMs) {

@@ -45,7 +45,7 @@ public final class TransactionalProducer implements AutoCloseable {
         encoder = new BatchEncoder(Compression.of(config.getString(ProducerConfig.COMPRESSION_TYPE_CONFIG))
                 .build());
         this.batchLimits = batchLimits;
-        connections = new BrokerConnections(config);
+        connections = new BrokerConnections(config, BrokerConnections.CONNECT_TIMEOUT_MS);
         coordinator = new CoordinatorClient(connections, config);
         sender = new BatchSender(connections, config);
     }
