@@ -21,6 +21,8 @@ With Zipf 1, the largest merchant alone would have needed 15 GB on one disk, so 
 | Seven workers that started a second before the others took 290 tasks each, and handing them over ran at 5 tasks/s | The first placement waits for one quiet failure timeout, and at most 32 handovers run at once | Not changed. An empty task could move without warming |
 | After a restart of all 160 workers, 1,800 tasks changed owners | Whichever copy returns first gets the task | Not changed: it gives the shortest stall, but it undoes the grouping by leader |
 
+A review found one more way to lose IDs: a worker started without its `--window` option joined silently and expired them early. The identity record now pins each window, and shortening it takes an explicit command.
+
 ## Not done
 
 - A broker count and size like the user's, and a steady p99 after grouping by leader.

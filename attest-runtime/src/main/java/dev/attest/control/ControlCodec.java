@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -77,7 +77,9 @@ public final class ControlCodec {
                                     .writeLong(topic.getValue().partitionCount()))
                     .writeList(
                             identity.stores().entrySet(),
-                            store -> writer.writeString(store.getKey()).writeEnum(store.getValue()));
+                            store -> writer.writeString(store.getKey())
+                                    .writeEnum(store.getValue().kind())
+                                    .writeLong(store.getValue().windowSeconds()));
         }
         return writer.toByteArray();
     }
@@ -110,17 +112,23 @@ public final class ControlCodec {
             case IDENTITY ->
                 new Identity(
                         reader.readString(),
-                        readMap(reader, () -> new PinnedTopic(reader.readUuid(), reader.readCount())),
-                        readMap(reader, () -> reader.readEnum(StoreDefinition.Kind.class)));
+                        readMap(reader, name -> new PinnedTopic(reader.readUuid(), reader.readCount())),
+                        readMap(
+                                reader,
+                                name -> new StoreDefinition(
+                                        name, reader.readEnum(StoreDefinition.Kind.class), reader.readLong())));
             default -> throw new CorruptionException("control record has unknown type " + type);
         };
         reader.checkEnd();
         return record;
     }
 
-    private static <V> SortedMap<String, V> readMap(WireReader reader, Supplier<V> readValue) {
+    private static <V> SortedMap<String, V> readMap(WireReader reader, Function<String, V> readValue) {
         SortedMap<String, V> map = new TreeMap<>();
-        reader.readList(() -> Map.entry(reader.readString(), readValue.get()))
+        reader.readList(() -> {
+                    String key = reader.readString();
+                    return Map.entry(key, readValue.apply(key));
+                })
                 .forEach(entry -> map.put(entry.getKey(), entry.getValue()));
         return map;
     }

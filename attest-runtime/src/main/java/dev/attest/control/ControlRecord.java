@@ -32,9 +32,8 @@ public sealed interface ControlRecord {
     @SuppressWarnings("ArrayRecordComponent") // Beacons are never compared.
     record Beacon(byte[] payload) implements ControlRecord {}
 
-    /** Pins the cluster, the topics and the store kinds. Every live identity record binds every worker. */
-    record Identity(
-            String clusterId, SortedMap<String, PinnedTopic> topics, SortedMap<String, StoreDefinition.Kind> stores)
+    /** Pins the cluster, the topics and the stores. Every live identity record binds every worker. */
+    record Identity(String clusterId, SortedMap<String, PinnedTopic> topics, SortedMap<String, StoreDefinition> stores)
             implements ControlRecord {}
 
     /** A topic as an {@link Identity} pins it. */

@@ -23,9 +23,9 @@ public final class Identities {
                 .forEach((name, topic) ->
                         pinnedTopics.put(name, new PinnedTopic(topic.id(), topic.getPartitionCount())));
         pinnedTopics.remove(topics.getHeartbeat().topic());
-        SortedMap<String, StoreDefinition.Kind> kinds = new TreeMap<>();
-        stores.forEach(store -> kinds.put(store.name(), store.kind()));
-        return new Identity(description.clusterId(), pinnedTopics, kinds);
+        SortedMap<String, StoreDefinition> definitions = new TreeMap<>();
+        stores.forEach(store -> definitions.put(store.name(), store));
+        return new Identity(description.clusterId(), pinnedTopics, definitions);
     }
 
     /** Returns how the log differs from {@code pinned} in the topics that both name, or null. */
@@ -55,11 +55,24 @@ public final class Identities {
                 return "it has used topic " + topic + ", which this worker does not name";
             }
         }
-        for (Map.Entry<String, StoreDefinition.Kind> store : pinned.stores().entrySet()) {
-            StoreDefinition.Kind kind = actual.stores().get(store.getKey());
-            if (kind != store.getValue()) {
-                return "its state has the " + store.getValue() + " store '" + store.getKey() + "', which this worker "
-                        + (kind == null ? "does not define" : "defines as " + kind);
+        for (StoreDefinition store : pinned.stores().values()) {
+            StoreDefinition defined = actual.stores().get(store.name());
+            if (defined == null || defined.kind() != store.kind()) {
+                return "its state has the " + store.kind() + " store '" + store.name() + "', which this worker "
+                        + (defined == null ? "does not define" : "defines as " + defined.kind());
+            }
+        }
+        return null;
+    }
+
+    /** Returns the store of {@code pinned} whose entries {@code actual} would expire earlier, or null. */
+    static @Nullable String findShorterWindow(Identity pinned, Identity actual) {
+        for (StoreDefinition store : pinned.stores().values()) {
+            long windowSeconds =
+                    actual.stores().getOrDefault(store.name(), store).windowSeconds();
+            if (windowSeconds < store.windowSeconds()) {
+                return "store '" + store.name() + "' has had a window of " + store.windowSeconds()
+                        + " s, but this worker's is " + windowSeconds + " s";
             }
         }
         return null;

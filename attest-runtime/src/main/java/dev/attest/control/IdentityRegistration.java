@@ -66,6 +66,12 @@ final class IdentityRegistration {
                         "Cannot join application '" + topics.applicationId() + "': " + change
                                 + ". Topics and stores can be added but not removed or changed; restore the definition, use another application ID, or run 'attest reset'");
             }
+            String shorter = Identities.findShorterWindow(pinned, actual);
+            if (shorter != null) {
+                throw new ConfigurationException(
+                        "Cannot join application '" + topics.applicationId() + "': " + shorter
+                                + ", which would expire entries for good. Restore the window, or run 'attest recover unpin-windows' to shorten it");
+            }
         }
         if (identities.contains(actual)) {
             registered = actual;

@@ -31,7 +31,10 @@ class ControlCodecTest {
                     "cluster",
                     new TreeMap<>(Map.of("payments", new ControlRecord.PinnedTopic(new UUID(9, 10), 16))),
                     new TreeMap<>(Map.of(
-                            "seen", StoreDefinition.Kind.WINDOWED_SET, "totals", StoreDefinition.Kind.KEY_VALUE))));
+                            "seen",
+                            new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 60),
+                            "totals",
+                            new StoreDefinition("totals", StoreDefinition.Kind.KEY_VALUE, 0)))));
 
     /** The fixture has one line for each of {@link #RECORDS}: its key, and its value in hexadecimal. */
     @Test

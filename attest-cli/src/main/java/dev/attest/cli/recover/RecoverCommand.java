@@ -19,7 +19,7 @@ public final class RecoverCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "ACTION",
-            description = "resume, set-aside, reseed, move-input or repin. Without one, only reports.")
+            description = "resume, set-aside, reseed, move-input, repin or unpin-windows. Without one, only reports.")
     String action = "";
 
     @Mixin
@@ -75,9 +75,10 @@ public final class RecoverCommand implements Callable<Integer> {
                             log.selectHalted(partitions),
                             topic == null || offset == null ? Map.of() : Map.of(topic, offset));
                 case "repin" -> Repin.replaceIdentity(log, connection);
+                case "unpin-windows" -> Repin.unpinWindows(log);
                 default ->
-                    throw new IllegalArgumentException(
-                            "unknown action '" + action + "': expected resume, set-aside, reseed, move-input or repin");
+                    throw new IllegalArgumentException("unknown action '" + action
+                            + "': expected resume, set-aside, reseed, move-input, repin or unpin-windows");
             }
             log.printSummary();
         }

@@ -10,6 +10,7 @@ import dev.attest.control.Identities;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.StoreDefinition;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,10 +89,32 @@ final class Repin {
                 rewindInputs(log, partition, lastCommits.get(partition).get(), recreated);
             }
         }
-        TreeMap<String, StoreDefinition.Kind> stores = new TreeMap<>();
-        pinned.forEach(identity -> stores.putAll(identity.stores()));
+        writeIdentity(log, "pin the current topics " + actual.topics().keySet(), UnaryOperator.identity());
+    }
+
+    /** Lets workers with a shorter window join. The next worker that starts pins its own window. */
+    static void unpinWindows(DamagedLog log) {
+        if (!listLogChanges(log).isEmpty()) {
+            throw new IllegalStateException("run 'attest recover repin' first: " + listLogChanges(log));
+        }
+        writeIdentity(
+                log,
+                "permit shorter windows, which expire entries for good",
+                store -> new StoreDefinition(store.name(), store.kind(), 0));
+    }
+
+    /** Replaces the identity records by one that has the current topics and each store's longest window. */
+    private static void writeIdentity(DamagedLog log, String description, UnaryOperator<StoreDefinition> changeStore) {
+        List<Identity> pinned = log.getControl().getIdentities();
+        TreeMap<String, StoreDefinition> stores = new TreeMap<>();
+        pinned.stream()
+                .flatMap(identity -> identity.stores().values().stream())
+                .map(changeStore)
+                .sorted(Comparator.comparingLong(StoreDefinition::windowSeconds))
+                .forEach(store -> stores.put(store.name(), store));
+        Identity actual = log.getActualIdentity();
         Identity replacement = new Identity(actual.clusterId(), actual.topics(), stores);
-        log.applyChange("pin the current topics " + actual.topics().keySet(), () -> {
+        log.applyChange(description, () -> {
             log.getControlWriter().append(replacement).join();
             pinned.stream()
                     .filter(identity -> !identity.equals(replacement))

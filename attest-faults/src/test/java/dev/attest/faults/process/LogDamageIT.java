@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
 import dev.attest.task.Verdict;
@@ -125,6 +126,31 @@ class LogDamageIT {
             waitForHalt(job, worker, "has 3 partitions");
             worker.stop();
             assertThat(job.runCommand("recover", "repin").requireExitCode(1)).contains("attest import");
+        }
+    }
+
+    @Test
+    void refusesAShorterWindowUntilItIsUnpinned() {
+        try (PaymentsJob job = createJob("shorter")) {
+            runAndStop(job);
+            ChildProcess worker = cluster.startProcess(
+                    "shorter-window",
+                    List.of(
+                            Installation.getLauncher().toString(),
+                            "payments",
+                            "--bootstrap-server=" + cluster.getBootstrapServers(),
+                            "--application-id=shorter",
+                            "--input=" + job.getInputTopic(),
+                            "--output=" + job.getOutputTopic(),
+                            "--window=1d",
+                            getDiskOption(job)),
+                    Map.of());
+            assertThat(worker.waitForExit(Duration.ofMinutes(2))).isEqualTo(2);
+            assertThat(worker.readLog()).contains("a window of 604800 s", "unpin-windows");
+            job.runCommand("recover", "unpin-windows").requireExitCode(0);
+            worker.start();
+            job.resendAndCheck();
+            worker.stop();
         }
     }
 
