@@ -1,0 +1,124 @@
+package dev.attest.faults.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.commit.Session;
+import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.WorkerId;
+import dev.attest.log.Log;
+import dev.attest.ownership.Fencer;
+import dev.attest.ownership.Lease;
+import dev.attest.ownership.OwnershipContext;
+import dev.attest.runtime.Loop;
+import dev.attest.testkit.simulation.Route;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedLog;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Releases the lease of a session that has ended during a transaction. Without a claim, no successor fences it. */
+class LeaseTest {
+    private static final TopicPartition CONTROL = new TopicPartition("control", 0);
+    private static final TopicPartition CHANGELOG = new TopicPartition("changelog", 0);
+    private static final WorkerId WORKER = new WorkerId(new UUID(1, 1), new UUID(1, 2));
+    private static final long TIMEOUT_MS = 10_000;
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedCluster cluster = createCluster(scheduler);
+    private final SimulatedLog log = cluster.connect();
+    private final SimulatedPartition changelog = cluster.getPartition(CHANGELOG);
+    private final Host host = new Host(log);
+    private final Session session = new Session(new UUID(2, 1), log, host);
+    private final Lease lease = acquireLease();
+
+    @Test
+    void openTransactionDoesNotHideTheSuccessorsBarrier() {
+        log.getConnection().setRoutesDown(route -> route.kind() == Route.Kind.TRANSACTION_COORDINATOR);
+        startCommit();
+        runUntil(() -> changelog.getOffsets().end() > 0);
+        session.end("the test ends it");
+        log.getConnection().setRoutesDown(route -> false);
+        runUntil(lease::release);
+
+        long barrierOffset = cluster.append(createRecord());
+        scheduler.runFor(TIMEOUT_MS);
+        assertThat(changelog.getLastStableOffset()).isGreaterThan(barrierOffset);
+    }
+
+    @Test
+    void writeThatArrivesAfterTheSuccessorsBarrierIsRefused() {
+        // Only the write gets this latency, which is drawn when a request is sent.
+        log.getConnection().setMaxLatencyMs(Integer.MAX_VALUE);
+        startCommit();
+        log.getConnection().setMaxLatencyMs(0);
+        session.end("the test ends it");
+        runUntil(lease::release);
+
+        long barrierOffset = cluster.append(createRecord());
+        assertThat(barrierOffset).as("the write is still in flight").isZero();
+        scheduler.runFor(Integer.MAX_VALUE);
+        assertThat(changelog.getOffsets().end()).isEqualTo(barrierOffset + 1);
+    }
+
+    private static SimulatedCluster createCluster(Scheduler scheduler) {
+        SimulatedCluster cluster = new SimulatedCluster(scheduler);
+        cluster.createTopic(CONTROL.topic(), 1, 1_000);
+        cluster.createTopic(CHANGELOG.topic(), 1, 1_000);
+        // Only a fence can end a transaction within a test.
+        cluster.setTransactionTimeoutMs(Long.MAX_VALUE / 4);
+        return cluster;
+    }
+
+    private Lease acquireLease() {
+        ControlWriter writer = new ControlWriter(log, CONTROL);
+        var unused = writer.append(new ControlRecord.Placement(0, WORKER, List.of(), List.of()));
+        runUntil(() -> session.isReady() && host.control.getTask(0).placement() != null);
+        Lease acquired = new Lease(
+                host.control.getTask(0).placement(),
+                session,
+                new UUID(3, 1),
+                new OwnershipContext(WORKER, host.control, writer, new Fencer(log)),
+                host);
+        runUntil(() -> acquired.poll() == Lease.Status.EXCLUSIVE);
+        return acquired;
+    }
+
+    private void startCommit() {
+        var unused = session.commit(List.of(), List.of(createRecord()));
+    }
+
+    private static ProducerRecord<byte[], byte[]> createRecord() {
+        return new ProducerRecord<>(CHANGELOG.topic(), CHANGELOG.partition(), null, new byte[1]);
+    }
+
+    private void runUntil(BooleanSupplier condition) {
+        long deadlineMs = scheduler.getMonotonicMs() + TIMEOUT_MS;
+        while (!condition.getAsBoolean()) {
+            assertThat(scheduler.getMonotonicMs()).isLessThan(deadlineMs);
+            scheduler.runFor(1);
+            host.step();
+        }
+    }
+
+    private final class Host extends Loop {
+        final ControlReader control;
+
+        Host(Log log) {
+            super(scheduler);
+            control = new ControlReader(log, CONTROL, this);
+        }
+
+        @Override
+        protected void runStep() {
+            control.poll(partition -> {});
+        }
+    }
+}
