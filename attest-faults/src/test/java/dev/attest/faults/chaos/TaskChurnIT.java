@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TaskChurnIT {
     private static final Duration WINDOW = Duration.ofDays(7);
 
-    private record Resources(long memoryBytes, int threadCount, long otherDescriptorCount) {}
+    private record Resources(long memoryBytes, int threadCount, long stateDescriptorCount, long otherDescriptorCount) {}
 
     @TempDir
     static Path directory;
@@ -85,9 +85,11 @@ class TaskChurnIT {
             Resources after = measureResources(job);
             System.out.println("Before 1,000 moves: " + before + "; after: " + after);
 
-            // Each margin is far below one leaked store, thread or file per move.
+            // Each margin is below one leaked store, thread or file per move.
             assertThat(after.memoryBytes()).isLessThan(before.memoryBytes() + (16 << 20));
             assertThat(after.threadCount()).isLessThan(before.threadCount() + 8);
+            // Each handover checkpoints, so the runs of a task grow in number until they merge.
+            assertThat(after.stateDescriptorCount()).isLessThan(before.stateDescriptorCount() + 5L * partitionCount);
             assertThat(after.otherDescriptorCount()).isLessThan(before.otherDescriptorCount() + 16);
             job.stopLoad();
             job.resendAndCheck();
@@ -125,7 +127,7 @@ class TaskChurnIT {
                 });
     }
 
-    /** The number of a store's files varies, so those are checked by name: each exists, and is open once. */
+    /** The number of a store's files varies, so those are also checked by name: each exists, and is open once. */
     private static Resources measureResources(PaymentsJob job) {
         await().untilAsserted(() -> assertThat(listOpenFiles().filter(file -> file.startsWith(directory)))
                 .doesNotHaveDuplicates()
@@ -138,6 +140,7 @@ class TaskChurnIT {
         return new Resources(
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() + bufferBytes,
                 ManagementFactory.getThreadMXBean().getThreadCount(),
+                listOpenFiles().filter(file -> file.startsWith(directory)).count(),
                 listOpenFiles().filter(file -> !file.startsWith(directory)).count());
     }
 

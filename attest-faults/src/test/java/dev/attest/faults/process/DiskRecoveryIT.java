@@ -17,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,7 +92,7 @@ class DiskRecoveryIT {
             String stateOption = "--state-directory=" + job.getStateDirectory(0);
             job.runCommand("verify", stateOption, "--deep").requireExitCode(0);
 
-            rewriteDataFiles(job.getTaskDirectory(0, 2), content -> Arrays.copyOf(content, content.length / 2));
+            rewriteLargestRun(job.getTaskDirectory(0, 2), content -> Arrays.copyOf(content, content.length / 2));
             assertThat(CommandResult.runAttest("inspect", stateOption).output())
                     .containsPattern("(?m)^damage +2 +DAMAGED")
                     .containsPattern("(?m)^damage +1 +INTACT");
@@ -100,7 +102,7 @@ class DiskRecoveryIT {
             assertThat(worker.stop()).isZero();
 
             // A flipped bit passes the check at open, and must be found before its block is used.
-            rewriteDataFiles(job.getTaskDirectory(0, 1), content -> {
+            rewriteLargestRun(job.getTaskDirectory(0, 1), content -> {
                 content[content.length / 2] ^= 1;
                 return content;
             });
@@ -141,13 +143,21 @@ class DiskRecoveryIT {
         }
     }
 
-    /** Rewrites all of them, since any one may be the output of a cancelled merge, which no manifest names. */
-    private static void rewriteDataFiles(Path taskDirectory, UnaryOperator<byte[]> damage) throws IOException {
-        for (Path file : DiskScan.listFiles(taskDirectory)) {
-            if (isDataFile(file) && Files.size(file) > 0) {
-                Files.write(file, damage.apply(Files.readAllBytes(file)));
-            }
-        }
+    /** Damages one file. A file that the manifest does not name, such as a cancelled merge's output, is never read. */
+    private static void rewriteLargestRun(Path taskDirectory, UnaryOperator<byte[]> damage) throws IOException {
+        String manifestHex = HexFormat.of().formatHex(Files.readAllBytes(taskDirectory.resolve("MANIFEST")));
+        Path run = DiskScan.listFiles(taskDirectory).stream()
+                .filter(DiskRecoveryIT::isDataFile)
+                .filter(file -> manifestHex.contains(encodeFileId(file)))
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+        Files.write(run, damage.apply(Files.readAllBytes(run)));
+    }
+
+    /** Returns the ID in the name of {@code run} as the manifest stores it, in little-endian order. */
+    private static String encodeFileId(Path run) {
+        long id = HexFormat.fromHexDigitsToLong(run.getFileName().toString(), 0, 16);
+        return HexFormat.of().toHexDigits(Long.reverseBytes(id));
     }
 
     private static boolean isDataFile(Path file) {
