@@ -24,6 +24,7 @@ import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
 import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.worker.WorkerStatus;
@@ -42,8 +43,14 @@ public final class Simulation {
     /** Above the longest backoff of a copy after disk errors. */
     private static final long RECOVERY_TIMEOUT_MS = 90_000;
 
-    /** Above the longest time for which the coordinator avoids a worker that had disk errors or stalled. */
-    private static final long PLACEMENT_TIMEOUT_MS = 900_000;
+    private static final long BACKLOG_TIMEOUT_MS = 300_000;
+    private static final long PLACEMENT_TIMEOUT_MS = 300_000;
+
+    /** The coordinator avoids a copy for this long after it has halted on a failing or foreign disk. */
+    private static final long BLOCKED_COPY_RETENTION_MS = 300_000;
+
+    /** Lets the background jobs of a slow disk finish; a task polls while it waits for them. */
+    private static final long IDLE_DELAY_MS = 5_000;
 
     private static final long STABLE_PERIOD_MS = 15_000;
     private static final long POLL_INTERVAL_MS = 250;
@@ -61,6 +68,8 @@ public final class Simulation {
     private final Fleet fleet;
     private final FaultSchedule faults;
     private long lastControlChangeMs;
+    private long lastApplyMs;
+    private boolean hasHaltedCopy;
 
     /** {@code trace} receives one line per event. */
     public Simulation(long seed, @Nullable Consumer<String> trace) {
@@ -125,6 +134,11 @@ public final class Simulation {
         recorder.addInvariant(event -> {
             if (event instanceof Event.ControlAppended || event instanceof Event.Transitioned) {
                 lastControlChangeMs = scheduler.getMonotonicMs();
+            } else if (event instanceof Event.Applying) {
+                lastApplyMs = scheduler.getMonotonicMs();
+            } else if (event instanceof Event.VerdictGiven given
+                    && given.verdict().kind() == Verdict.Kind.HALT) {
+                hasHaltedCopy = true;
             }
         });
     }
@@ -142,33 +156,45 @@ public final class Simulation {
         producer.start(RECOVERY_INPUT_GAP_MS);
         await(
                 "PlacementSettles",
-                PLACEMENT_TIMEOUT_MS,
+                PLACEMENT_TIMEOUT_MS + (hasHaltedCopy ? BLOCKED_COPY_RETENTION_MS : 0),
                 () -> scheduler.getMonotonicMs() - lastControlChangeMs > STABLE_PERIOD_MS && isFullyPlaced());
         awaitResults();
         await("IdleWorkerSleeps", RECOVERY_TIMEOUT_MS, this::runIdlePeriod);
     }
 
-    /** Returns whether no thread was busy during the period. */
+    /** Returns false if a task had work before or during the period. Otherwise no thread may have been busy. */
     private boolean runIdlePeriod() {
         List<SimulatedThread> threads = fleet.listProcesses().stream()
                 .flatMap(process -> process.getThreads().stream())
                 .toList();
         List<Long> stepCounts =
                 threads.stream().map(SimulatedThread::getStepCount).toList();
+        long startMs = scheduler.getMonotonicMs();
         runFor(IDLE_PERIOD_MS);
-        return IntStream.range(0, threads.size())
-                .allMatch(index -> threads.get(index).getStepCount() - stepCounts.get(index) <= MAX_IDLE_STEP_COUNT);
+        if (Math.max(lastControlChangeMs, lastApplyMs) > startMs - IDLE_DELAY_MS) {
+            return false;
+        }
+        for (int index = 0; index < threads.size(); index++) {
+            long stepCount = threads.get(index).getStepCount() - stepCounts.get(index);
+            if (stepCount > MAX_IDLE_STEP_COUNT) {
+                failProperty(
+                        "IdleWorkerSleeps",
+                        "thread " + index + " took " + stepCount + " steps in " + IDLE_PERIOD_MS + " ms");
+            }
+        }
+        return true;
     }
 
-    /** The backlog must keep shrinking until it is gone. */
+    /** The backlog must keep shrinking, and be gone within {@link #BACKLOG_TIMEOUT_MS}. */
     private void awaitResults() {
         producer.stop();
         producer.appendToAll();
+        long deadlineMs = scheduler.getMonotonicMs() + BACKLOG_TIMEOUT_MS;
         while (history.getUnprocessedCount() > 0 || producer.hasOpenTransaction()) {
             long remainingCount = history.getUnprocessedCount();
             await(
                     "EveryInputGetsItsResult",
-                    RECOVERY_TIMEOUT_MS,
+                    Math.min(RECOVERY_TIMEOUT_MS, deadlineMs - scheduler.getMonotonicMs()),
                     () -> history.getUnprocessedCount() < Math.max(1, remainingCount)
                             && !producer.hasOpenTransaction());
         }
@@ -233,11 +259,15 @@ public final class Simulation {
                 String detail = "not reached in " + timeoutMs + " ms; " + history.getUnprocessedCount()
                         + " inputs are unprocessed, the last change was at " + lastControlChangeMs
                         + " ms, and the workers report " + fleet.describeWorkers();
-                recorder.recordViolation(propertyName, detail, null);
-                recorder.throwIfViolated();
+                failProperty(propertyName, detail);
             }
             runFor(POLL_INTERVAL_MS);
         }
+    }
+
+    private void failProperty(String propertyName, String detail) {
+        recorder.recordViolation(propertyName, detail, null);
+        recorder.throwIfViolated();
     }
 
     private void runFor(long durationMs) {
