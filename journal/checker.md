@@ -19,4 +19,4 @@ reader pairs checked 10 million results in 18 s (81 s of CPU).
   forever; its positive control (committed IDs must be found) failed. The test now uses IDs that the store keeps as text.
 - The damage test flipped a bit in a task's largest file, and once `verify --deep` found nothing. Flipping a bit in each
   named file in turn was always detected. A merge that is cancelled at shutdown leaves an output that no manifest names,
-  which is the likely explanation. The test now damages every data file of the task.
+  which is the likely explanation. The test now damages the largest file that the manifest names.

@@ -54,6 +54,25 @@ Killing all brokers takes the transaction coordinator down too, so the chaos tes
 - The leak test bounded the total of descriptors and failed: 316 before 1,000 moves, 693 after. The growth was live runs, from about two to four per task, since each handover checkpoints. It now requires each open state file to exist, to be open once and to belong to the running worker, and bounds the other descriptors by 16 instead of 256. Those stayed at 130, threads at 40 or fewer, and the heap grew by 1 MB. It measures heap and direct buffers, not resident memory.
 - On two cores, the test of a dead job's transaction killed the worker before one task's first commit, and then expected that task to rebuild. It now commits first; the assertion is unchanged.
 
+## A second reading of the changed tests
+
+A reader who wrote none of the changes checked whether each old test was wrong, and whether its replacement was as strict. The simulation's times come from 2,000 seeds.
+
+| Change | Was the old test wrong? | As strict? | Now |
+| --- | --- | --- | --- |
+| Placement may take 15 minutes, not 5 | Yes: a halted copy is avoided for 5 minutes by design. 19 seeds took 264–392 s, and the others under 100 s | No: every run got the longer timeout | 5 minutes, or 10 if a copy has halted |
+| The backlog need only shrink | Yes for 90 s: one seed committed steadily for 116 s | No: one record in 90 s passed | Also the original total of 5 minutes |
+| The idle check waits | Yes: it counted a move's rebuild, and polling just after the last commit | No: one idle second in 90 passed | The first second that starts 5 s after the last work decides. A thread that spins 2.5 s in every 4 s failed 7 of 10 seeds, against 5 |
+| The mutation that releases a failed session's claim without a fence was dropped | No promise depends on that fence, but only because the writer sends no commit request after a failure | No: an open write, or one that arrives after the successor's barrier, blocks readers until the transaction timeout of 60 s. The simulation's timeouts of 2 and 10 s hid that | `LeaseTest`, which fails 18 of 20 runs under the restored mutation |
+| Descriptors in `TaskChurnIT` | Yes: live runs grow in number | No: runs that were never merged had no bound | They may grow by 640 in 1,000 moves; they grew by 256 |
+| The first commit in `BrokerLimitsIT` | Yes: a task without a commit has nothing to rebuild | Yes | Unchanged |
+| The transaction timeout in `LateRequestIT` | Yes: it passed without a fence | Stricter | Unchanged |
+| Damage to every file in `DiskRecoveryIT` | Yes: it could select a file that no manifest names | No: checking any one file passed | One file again, the largest that the manifest names |
+
+The stricter simulation passed 5,500 seeds. The long campaign ran before these bounds.
+
+Reading the batch encoder, the retries, the offsets of changelog records, `LateClaims` and the fence against Kafka's coordinator (4.2.2 and 4.4.0) found no way to a wrong result. After the abort, an idle session's write has a stale epoch and its commit request is an invalid transition. It did find **a fence that never completed**: each attempt opened a connection and gave it 500 ms. With a handshake of 600 ms even an idle session was not fenced, and with one of 150 ms a session that committed every 100 ms had a new epoch before each abort. Both cases of `SlowConnectionIT` timed out after 30 s. Attempts now share a connection, and the connect timeout doubles. The marker repair had the same timeout and now waits 8 s; no test gives it a slow connection.
+
 ## Not covered
 
 The controller quorum does not go through the proxy, so only pauses and kills cut a broker off from it. The chaos test keeps the default window and truncation delay, so nothing expires or is truncated in it; the simulation covers both. The seed does not fix the processes' timing, so a failure is studied from its kept logs, not replayed.

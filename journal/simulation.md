@@ -35,15 +35,15 @@ Mutations that survived 2,000 seeds, a line coverage report and reading the runt
 - **`fence-before-tombstone` survived.** A partition cut all of a worker's connections or none, so no worker could commit on a stale view of the control topic, or append while its fence was stuck. With partitions of single connections it was caught at seed 1,119. It and `identity-before-claim` (seed 2,359) need more seeds than the build runs.
 - **`topic-id-check` survived.** A recreated input was empty, so its positions were out of range and the task halted anyway. It is now refilled.
 - **`disk-ahead-check` was caught only by luck.** Without it, repeated barriers grow the log past the disk's commit and the chain check halts the task. The mutation now removes both checks.
-- **Releasing the claims of a failed session without a fence survived, and was dropped as harmless.** The commit request is sent only after every record is acknowledged, so the next barrier waits for that transaction. That fence saves the transaction timeout, not a promise.
+- **Releasing the claims of a failed session without a fence survived, and was dropped as harmless.** The commit request is sent only after every record is acknowledged, so the next barrier waits for that transaction. That fence saves the transaction timeout, not a promise. A [second reading](fault-tests.md#a-second-reading-of-the-changed-tests) restored the mutation, with a unit test.
 - **The disk scan was written to find packed UUIDs and could not:** the store interleaves their digits. Its count of IDs found looked healthy because of the text IDs. It now claims only those.
 - **The clock stood still during a step,** so code that runs when time passes between two tasks was out of reach. It now ticks.
 
 ## Failures that were not bugs
 
 - Another client's aborted transaction on a changelog that no worker had used yet made workers refuse to start. That is right, and the fault now waits for the first record.
-- The coordinator avoids a copy for 5 minutes after disk errors. The first timeout for a settled placement was also 5 minutes. It is now 15, and a separate limit of 90 s applies to processing.
-- An overloaded configuration drained its backlog in more than 90 s. The limit now applies to the time without a shrinking backlog.
+- The coordinator avoids a copy for 5 minutes after disk errors. The first timeout for a settled placement was also 5 minutes. It is now 10 in a run with a halted copy, and a separate limit of 90 s applies to processing.
+- An overloaded configuration drained its backlog in more than 90 s. The limit now applies to the time without a shrinking backlog, and one of 5 minutes to the whole.
 - An I/O error while a worker lists its directory at start-up ends the process with that error, as one while opening it does.
 
 ## Known limit
