@@ -35,6 +35,7 @@ Three brokers and three workers on one busy machine, up to three faults at once.
 | 4.4.0 | 3 | 11 min | 276 | 1,237,550 | 55,250 | 591 | 0 |
 | 4.2.2; two threads, 4 KiB batches | 4 | 14 min | 322 | 2,253,075 | 102,375 | 715 | 0 |
 | The same, after the changes to the record encoding | 5 | 5 min | 138 | 855,450 | 44,700 | 300 | 0 |
+| The same, after the fix of the fence; run by a second reader | 6 | 5 min | 115 | 488,800 | 25,000 | 251 | 0 |
 
 No test had reached the last producer epoch, which a session does after 55 minutes at the default commit interval. `EpochExhaustionIT` ran 34,000 commits on each version: on 4.2.2 the writer took the new producer ID within its session, and on 4.4.0 the session was replaced after 32,000.
 
@@ -72,6 +73,8 @@ A reader who wrote none of the changes checked whether each old test was wrong, 
 The stricter simulation passed 5,500 seeds. The long campaign ran before these bounds.
 
 Reading the batch encoder, the retries, the offsets of changelog records, `LateClaims` and the fence against Kafka's coordinator (4.2.2 and 4.4.0) found no way to a wrong result. After the abort, an idle session's write has a stale epoch and its commit request is an invalid transition. It did find **a fence that never completed**: each attempt opened a connection and gave it 500 ms. With a handshake of 600 ms even an idle session was not fenced, and with one of 150 ms a session that committed every 100 ms had a new epoch before each abort. Both cases of `SlowConnectionIT` timed out after 30 s. Attempts now share a connection, and the connect timeout doubles. The marker repair had the same timeout and now waits 8 s; no test gives it a slow connection.
+
+`ChaosIT` asserts what the guarantees credit it with, with two qualifications. Its deep audit accepts a directory without a manifest or with an interrupted rebuild, which the last kill can leave. It requires a takeover of each task, but not that a crashed owner returned as a standby and was promoted.
 
 ## Not covered
 
