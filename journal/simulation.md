@@ -49,3 +49,7 @@ Mutations that survived 2,000 seeds, a line coverage report and reading the runt
 ## Known limit
 
 The running owner's check compares offsets. If another client refills the lost offsets first, the gap is found only by a standby or a rebuild, which then halts. The simulation therefore does not combine foreign transactions with damage to the log.
+
+## The second campaign
+
+The first campaign (1,000,187 crashes) had four seeds that stalled. After their fixes, and with the stricter liveness bounds, the same command ran 1,001,700 crashes without a failed seed.
