@@ -16,3 +16,5 @@
 - `set-aside` moves files and deletes none.
 
 Not solved: a changed input partition count, which needs a new application and an import; and a reseed larger than memory, since its records form one transaction.
+
+The first test of `move-input` expected the output's end offset to advance by ten results and one marker. It timed out on two cores. The likely cause is that a cold task's first slice ends early and commits at once, which adds a marker. The test now requires the ten committed results to name exactly the ten remaining input offsets, in order.

@@ -13,12 +13,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,10 +111,11 @@ class LogDamageIT {
             assertThat(job.runCommand("recover", "move-input").requireExitCode(0))
                     .contains(job.getInputTopic() + " at " + (end - 10));
             job.runCommand("recover", "resume").requireExitCode(0);
-            // Ten results and one commit marker.
+            List<Long> expected = LongStream.range(end - 10, end).boxed().toList();
             Awaitility.await()
                     .atMost(Duration.ofMinutes(2))
-                    .until(() -> getOffset(job.getOutputTopic(), OffsetSpec.latest()) == resultsEnd + 11);
+                    .untilAsserted(() -> assertThat(readInputOffsets(job.getOutputTopic(), resultsEnd))
+                            .isEqualTo(expected));
         }
     }
 
@@ -224,6 +229,25 @@ class LogDamageIT {
 
     private static String getDiskOption(PaymentsJob job) {
         return "--state-directory=" + job.getStateDirectory(0);
+    }
+
+    /** Returns the input offsets that the committed results of partition 0 name, from {@code startOffset} to the end. */
+    private static List<Long> readInputOffsets(String outputTopic, long startOffset) {
+        TopicPartition partition = new TopicPartition(outputTopic, 0);
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", "read_committed");
+        List<Long> offsets = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, startOffset);
+            long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+            while (consumer.position(partition) < endOffset) {
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(result ->
+                                offsets.add(Long.valueOf(result.value().replaceFirst(".*\"offset\":(\\d+).*", "$1"))));
+            }
+        }
+        return offsets;
     }
 
     private static long getOffset(String topic, OffsetSpec spec) {
