@@ -40,7 +40,7 @@ final class InputQueue implements AutoCloseable {
                 records = List.of();
                 return false;
             }
-            records = batch.records();
+            records = List.copyOf(batch.records());
             batchEnd = batch.next();
         }
         return true;

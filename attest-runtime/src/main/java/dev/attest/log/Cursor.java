@@ -10,7 +10,11 @@ public interface Cursor extends AutoCloseable {
     /**
      * Committed records and the position after them. The list is empty when only markers or aborted records were read.
      */
-    record Batch(List<ConsumerRecord<byte[], byte[]>> records, InputPosition next) {}
+    record Batch(FetchedRecords records, InputPosition next) {
+        public Batch(List<ConsumerRecord<byte[], byte[]>> records, InputPosition next) {
+            this(FetchedRecords.copyOf(records), next);
+        }
+    }
 
     /**
      * Returns the next fetched batch, or null if there is none now. Transient errors are retried internally. A cursor

@@ -66,6 +66,11 @@ public final class RecordSpan {
             Header[] headers) {
         int start = chunk.position();
         chunk.putInt(topicIndex).putInt(partition).putLong(timestampMs).putInt(0);
+        writeContent(chunk, key, value, headers);
+        chunk.putInt(start + LENGTH_OFFSET, chunk.position() - start - CONTENT_OFFSET);
+    }
+
+    static void writeContent(ByteBuffer chunk, byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
         writeField(key, chunk);
         writeField(value, chunk);
         ByteUtils.writeVarint(headers.length, chunk);
@@ -73,7 +78,6 @@ public final class RecordSpan {
             writeField(Utils.utf8(header.key()), chunk);
             writeField(header.value(), chunk);
         }
-        chunk.putInt(start + LENGTH_OFFSET, chunk.position() - start - CONTENT_OFFSET);
     }
 
     TopicPartition getPartition() {
@@ -116,7 +120,7 @@ public final class RecordSpan {
 
     private static byte @Nullable [] readField(ByteBuffer content) {
         int length = ByteUtils.readVarint(content);
-        if (length == NULL_LENGTH) {
+        if (length < 0) {
             return null;
         }
         byte[] bytes = new byte[length];
@@ -124,7 +128,7 @@ public final class RecordSpan {
         return bytes;
     }
 
-    private static List<Header> readHeaders(ByteBuffer content) {
+    static List<Header> readHeaders(ByteBuffer content) {
         List<Header> headers = new ArrayList<>();
         for (int count = ByteUtils.readVarint(content); count > 0; count--) {
             headers.add(new RecordHeader(Utils.utf8(Objects.requireNonNull(readField(content))), readField(content)));

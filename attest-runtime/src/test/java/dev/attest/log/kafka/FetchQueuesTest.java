@@ -125,7 +125,7 @@ class FetchQueuesTest {
                             0,
                             VALUE_BYTES,
                             null,
-                            null,
+                            new byte[VALUE_BYTES],
                             new RecordHeaders(),
                             Optional.empty());
                     cursor.add(new Cursor.Batch(List.of(record), new InputPosition(offset + 1, 0)));

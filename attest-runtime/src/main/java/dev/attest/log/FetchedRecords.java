@@ -1,0 +1,231 @@
+package dev.attest.log;
+
+import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.RandomAccess;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive committed records of one partition, as an index into one array. Immutable: the array is never reused.
+ * {@link #get} allocates a record and copies its content, so hot paths use the other methods.
+ */
+public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], byte[]>> implements RandomAccess {
+    /** The length of a null key or value. */
+    public static final int NULL_LENGTH = -1;
+
+    public static final FetchedRecords EMPTY = new Builder().build(new TopicPartition("", 0), new byte[0]);
+
+    private static final int OFFSET = 0;
+    private static final int TIMESTAMP = 1;
+    private static final int LONGS_PER_RECORD = 2;
+
+    private static final int KEY_START = 0;
+    private static final int KEY_LENGTH = 1;
+    private static final int VALUE_START = 2;
+    private static final int VALUE_LENGTH = 3;
+    private static final int LEADER_EPOCH = 4;
+    private static final int INTS_PER_RECORD = 5;
+
+    private final TopicPartition partition;
+    private final byte[] array;
+    private final long[] longs;
+    private final int[] ints;
+
+    private FetchedRecords(TopicPartition partition, byte[] array, long[] longs, int[] ints) {
+        this.partition = partition;
+        this.array = array;
+        this.longs = longs;
+        this.ints = ints;
+    }
+
+    /** Copies {@code records}, which are from one partition. */
+    public static FetchedRecords copyOf(List<ConsumerRecord<byte[], byte[]>> records) {
+        if (records.isEmpty()) {
+            return EMPTY;
+        }
+        long maxBytes = 0;
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            maxBytes += RecordSpan.MAX_OVERHEAD_BYTES
+                    + PackedRecords.computeContentBytes(
+                            record.key(), record.value(), record.headers().toArray());
+        }
+        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(maxBytes));
+        ByteBuffer input = output.duplicate();
+        Builder builder = new Builder();
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            RecordSpan.writeContent(
+                    output, record.key(), record.value(), record.headers().toArray());
+            builder.addRecord(
+                    record.offset(), record.timestamp(), record.leaderEpoch().orElse(-1), input);
+        }
+        return builder.build(
+                new TopicPartition(records.get(0).topic(), records.get(0).partition()), output.array());
+    }
+
+    @Override
+    public int size() {
+        return longs.length / LONGS_PER_RECORD;
+    }
+
+    public TopicPartition getPartition() {
+        return partition;
+    }
+
+    public long getOffset(int index) {
+        return longs[index * LONGS_PER_RECORD + OFFSET];
+    }
+
+    public long getTimestamp(int index) {
+        return longs[index * LONGS_PER_RECORD + TIMESTAMP];
+    }
+
+    /** Returns -1 if the record has none. */
+    public int getLeaderEpoch(int index) {
+        return ints[index * INTS_PER_RECORD + LEADER_EPOCH];
+    }
+
+    /** Returns the array that holds all keys and values. The caller must not change it. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getKeyStart(int index) {
+        return ints[index * INTS_PER_RECORD + KEY_START];
+    }
+
+    public int getKeyLength(int index) {
+        return ints[index * INTS_PER_RECORD + KEY_LENGTH];
+    }
+
+    public int getValueStart(int index) {
+        return ints[index * INTS_PER_RECORD + VALUE_START];
+    }
+
+    public int getValueLength(int index) {
+        return ints[index * INTS_PER_RECORD + VALUE_LENGTH];
+    }
+
+    public byte @Nullable [] copyKey(int index) {
+        return copyField(getKeyStart(index), getKeyLength(index));
+    }
+
+    public byte @Nullable [] copyValue(int index) {
+        return copyField(getValueStart(index), getValueLength(index));
+    }
+
+    public boolean hasHeaders(int index) {
+        return array[getHeadersStart(index)] != 0;
+    }
+
+    /** Returns a new, mutable copy. */
+    public Headers readHeaders(int index) {
+        return hasHeaders(index)
+                ? new RecordHeaders(
+                        RecordSpan.readHeaders(ByteBuffer.wrap(array).position(getHeadersStart(index))))
+                : new RecordHeaders();
+    }
+
+    @Override
+    public ConsumerRecord<byte[], byte[]> get(int index) {
+        int leaderEpoch = getLeaderEpoch(index);
+        return new ConsumerRecord<>(
+                partition.topic(),
+                partition.partition(),
+                getOffset(index),
+                getTimestamp(index),
+                TimestampType.NO_TIMESTAMP_TYPE,
+                getKeyLength(index),
+                getValueLength(index),
+                copyKey(index),
+                copyValue(index),
+                readHeaders(index),
+                leaderEpoch < 0 ? Optional.empty() : Optional.of(leaderEpoch));
+    }
+
+    private int getHeadersStart(int index) {
+        return getValueStart(index) + Math.max(0, getValueLength(index));
+    }
+
+    private byte @Nullable [] copyField(int start, int length) {
+        return length == NULL_LENGTH ? null : Arrays.copyOfRange(array, start, start + length);
+    }
+
+    /** Collects the index. It can be used again after {@link #build}. */
+    public static final class Builder {
+        private long[] longs = new long[LONGS_PER_RECORD];
+        private int[] ints = new int[INTS_PER_RECORD];
+        private int recordCount;
+
+        /**
+         * Adds the record whose key, value and headers, encoded as in a Kafka record batch, start at the position of
+         * {@code content}, and moves that position past them. Malformed content causes a {@link RuntimeException}.
+         */
+        public void addRecord(long offset, long timestampMs, int leaderEpoch, ByteBuffer content) {
+            if (recordCount * LONGS_PER_RECORD == longs.length) {
+                longs = Arrays.copyOf(longs, 2 * longs.length);
+                ints = Arrays.copyOf(ints, 2 * ints.length);
+            }
+            longs[recordCount * LONGS_PER_RECORD + OFFSET] = offset;
+            longs[recordCount * LONGS_PER_RECORD + TIMESTAMP] = timestampMs;
+            int base = recordCount * INTS_PER_RECORD;
+            int keyLength = skipField(content);
+            ints[base + KEY_START] = content.position() - Math.max(0, keyLength);
+            ints[base + KEY_LENGTH] = keyLength;
+            int valueLength = skipField(content);
+            ints[base + VALUE_START] = content.position() - Math.max(0, valueLength);
+            ints[base + VALUE_LENGTH] = valueLength;
+            ints[base + LEADER_EPOCH] = leaderEpoch;
+            int headerCount = ByteUtils.readVarint(content);
+            if (headerCount != 0) {
+                skipHeaders(headerCount, content);
+            }
+            recordCount++;
+        }
+
+        public int getRecordCount() {
+            return recordCount;
+        }
+
+        public void clear() {
+            recordCount = 0;
+        }
+
+        /** {@code array} holds each record at the position that it had in {@code content}. */
+        public FetchedRecords build(TopicPartition partition, byte[] array) {
+            FetchedRecords records = new FetchedRecords(
+                    partition,
+                    array,
+                    Arrays.copyOf(longs, recordCount * LONGS_PER_RECORD),
+                    Arrays.copyOf(ints, recordCount * INTS_PER_RECORD));
+            clear();
+            return records;
+        }
+
+        private static void skipHeaders(int headerCount, ByteBuffer content) {
+            if (headerCount < 0) {
+                throw new IllegalArgumentException("the header count is " + headerCount);
+            }
+            for (int index = 0; index < headerCount; index++) {
+                if (skipField(content) == NULL_LENGTH) {
+                    throw new IllegalArgumentException("the key of header " + index + " is null");
+                }
+                skipField(content);
+            }
+        }
+
+        private static int skipField(ByteBuffer content) {
+            int length = Math.max(NULL_LENGTH, ByteUtils.readVarint(content));
+            content.position(content.position() + Math.max(0, length));
+            return length;
+        }
+    }
+}
