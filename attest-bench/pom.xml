@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.attest</groupId>
-      <artifactId>attest-store</artifactId>
+      <artifactId>attest-payments</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>

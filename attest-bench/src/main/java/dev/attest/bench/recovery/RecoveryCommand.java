@@ -3,16 +3,14 @@ package dev.attest.bench.recovery;
 import dev.attest.bench.report.Report;
 import dev.attest.bench.report.WaitPlot;
 import dev.attest.bench.system.Assignment;
+import dev.attest.bench.system.AttestSystem;
 import dev.attest.bench.system.SystemUnderTest;
-import dev.attest.bench.system.WorkerSpec;
 import dev.attest.bench.testbed.Deployment;
 import dev.attest.bench.testbed.Host;
 import dev.attest.bench.testbed.Input;
 import dev.attest.bench.testbed.ResultCheck;
 import dev.attest.bench.testbed.Testbed;
 import dev.attest.bench.testbed.TestbedOptions;
-import dev.attest.bench.testbed.Topic;
-import dev.attest.harness.load.LoadGenerator;
 import dev.attest.harness.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +32,6 @@ import picocli.CommandLine.Option;
         description = "Measures the longest wait of any input across a fault under load.")
 public final class RecoveryCommand implements Callable<Integer> {
     private static final int PARTITION_COUNT = 12;
-    private static final int SMALL_COMMITS_RATE = 100_000;
 
     @Mixin
     private TestbedOptions testbedOptions = new TestbedOptions();
@@ -73,6 +70,13 @@ public final class RecoveryCommand implements Callable<Integer> {
             defaultValue = "3",
             description = "1, or 3 for replication (default: ${DEFAULT-VALUE}).")
     private int brokerCount;
+
+    @Option(
+            names = "--commit-size",
+            defaultValue = "20",
+            description =
+                    "Events per commit of the changelog that disk-lost writes for attest (default: ${DEFAULT-VALUE}).")
+    private int commitSize;
 
     @Option(
             names = "--soak-seconds",
@@ -130,11 +134,14 @@ public final class RecoveryCommand implements Callable<Integer> {
                 Workload.DEFAULT,
                 PARTITION_COUNT,
                 testbedOptions.liveIdCount * layout.stateMultiplier);
-        try (Deployment deployment = new Deployment(testbed, system, input);
+        Deployment deployment = new Deployment(testbed, system, input);
+        if (layout == Layout.SMALL_COMMITS
+                && system instanceof AttestSystem
+                && input.getTopic().sumEndOffsets() == 0) {
+            new SmallCommitFill(testbed, deployment, commitSize).fillState();
+        }
+        try (deployment;
                 ResultCheck check = deployment.startCheck()) {
-            if (layout == Layout.SMALL_COMMITS && !deployment.isFilled()) {
-                fillInSmallCommits(testbed, deployment, check);
-            }
             deployment.fillState(check, layout.workerCount, layout.standbyCount);
             for (int rate : rates) {
                 try (LoadedJob job =
@@ -144,26 +151,6 @@ public final class RecoveryCommand implements Callable<Integer> {
                 }
             }
         }
-    }
-
-    private void fillInSmallCommits(Testbed testbed, Deployment deployment, ResultCheck check) {
-        Input input = deployment.getInput();
-        deployment.startWorker(0, testbed.getAllCores(), 3, 0, WorkerSpec.Traffic.SMALL_COMMITS);
-        input.extendTo(input.getLiveIdCount() / 100);
-        deployment.waitForResults(check);
-        LoadGenerator load = input.startLoad(SMALL_COMMITS_RATE);
-        Host.sleep(Duration.ofMillis(input.getLiveIdCount() * 990 / SMALL_COMMITS_RATE));
-        load.stop();
-        deployment.waitForResults(check);
-        deployment.stopWorkers();
-        double offsetCount = (double) deployment.listChangelogTopics().stream()
-                .mapToLong(Topic::sumEndOffsets)
-                .sum();
-        report.addValue(
-                Fault.DISK_LOST.toString(),
-                deployment.getSystem().name(),
-                "events per changelog offset",
-                input.getTopic().sumEndOffsets() / offsetCount);
     }
 
     private void injectRepeatedly(Testbed testbed, LoadedJob job, Fault fault, int rate) {

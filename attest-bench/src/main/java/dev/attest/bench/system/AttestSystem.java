@@ -19,7 +19,7 @@ import org.apache.kafka.clients.admin.Admin;
  * @param launcher the {@code attest} script of any checkout or distribution
  * @param properties {@code name=value} lines for the configuration file
  */
-record AttestSystem(String name, Path launcher, List<String> properties) implements SystemUnderTest {
+public record AttestSystem(String name, Path launcher, List<String> properties) implements SystemUnderTest {
     @Override
     public List<String> createCommand(WorkerSpec spec) {
         return List.of(
@@ -72,9 +72,6 @@ record AttestSystem(String name, Path launcher, List<String> properties) impleme
 
     private Path writeConfigFile(WorkerSpec spec) {
         List<String> lines = new ArrayList<>(List.of("worker.name=" + spec.getName()));
-        if (spec.traffic() == WorkerSpec.Traffic.SMALL_COMMITS) {
-            lines.add("commit.interval.ms=2");
-        }
         lines.addAll(properties);
         try {
             return Files.write(spec.stateDirectory().resolveSibling(spec.getName() + ".properties"), lines);

@@ -11,9 +11,7 @@ public record WorkerSpec(Job job, Path stateDirectory, int threadCount, int stan
     /** How the input arrives, which selects each peer's best tuning. */
     public enum Traffic {
         BACKLOG,
-        STEADY,
-        /** Steady, with a commit interval so short that commits are as small as those of a lightly loaded task. */
-        SMALL_COMMITS
+        STEADY
     }
 
     public String getName() {

@@ -9,6 +9,7 @@ import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** One system on one input topic: its workers, their state directories and its output. */
 public final class Deployment implements AutoCloseable {
+    private static final String CHECKED_OFFSETS_FILE = "checked-offsets";
+
     private final Testbed testbed;
     private final SystemUnderTest system;
     private final Input input;
@@ -40,6 +43,10 @@ public final class Deployment implements AutoCloseable {
         output = new Topic(cluster, job.getOutputTopic(), job.partitionCount());
         cluster.createTopic(output.name(), job.partitionCount());
         directory = Files.createDirectories(testbed.getDirectory().resolve(job.applicationId()));
+    }
+
+    public Job getJob() {
+        return job;
     }
 
     public SystemUnderTest getSystem() {
@@ -117,8 +124,18 @@ public final class Deployment implements AutoCloseable {
         return output.sumEndOffsets() >= input.getLiveIdCount();
     }
 
+    /** Makes later checks expect no results for the input so far. It still feeds their model. */
+    public void skipResults() throws IOException {
+        ResultCheck.writeOffsets(
+                directory.resolve(CHECKED_OFFSETS_FILE),
+                input.getTopic().listEndOffsets().entrySet().stream()
+                        .sorted(Comparator.comparingInt(end -> end.getKey().partition()))
+                        .map(Map.Entry::getValue)
+                        .toList());
+    }
+
     public ResultCheck startCheck() throws IOException {
-        return new ResultCheck(job, output, directory.resolve("checked-offsets"));
+        return new ResultCheck(job, output, directory.resolve(CHECKED_OFFSETS_FILE));
     }
 
     public Assignment readAssignment() {

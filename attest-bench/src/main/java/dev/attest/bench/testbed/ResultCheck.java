@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -53,14 +54,15 @@ public final class ResultCheck implements AutoCloseable {
     public CheckReport checkAndDeleteResults() throws IOException {
         Map<TopicPartition, Long> ends = output.listEndOffsets();
         CheckReport report = requireValid(checker.checkVisibleResults(IDLE_TIMEOUT));
-        Files.write(
-                offsetsFile,
-                checker.getCheckedOffsets().values().stream()
-                        .map(String::valueOf)
-                        .toList());
+        writeOffsets(offsetsFile, checker.getCheckedOffsets().values());
         output.deleteRecordsBefore(ends);
         System.err.println(output.name() + ": " + report);
         return report;
+    }
+
+    /** Records the input offset of each partition, in order, from which a later check continues. */
+    static void writeOffsets(Path offsetsFile, Collection<Long> offsets) throws IOException {
+        Files.write(offsetsFile, offsets.stream().map(String::valueOf).toList());
     }
 
     @Override
