@@ -33,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** Parses the command line and maps errors to exit codes. */
 @Command(
         name = "attest",
+        versionProvider = Main.VersionProvider.class,
         description = "An exactly-once stream processor on Apache Kafka with crash-verified local state.",
         footer = "%nExit codes: 0 success, 1 a failed check, 2 a usage or configuration error.")
 public final class Main {
@@ -46,6 +47,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Shows this help.")
     boolean isHelpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Shows the version.")
+    boolean isVersionRequested;
 
     private Main() {}
 
@@ -118,6 +122,13 @@ public final class Main {
                 LoadCommand.class,
                 CheckCommand.class,
                 BenchCommand.class);
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"attest " + Main.class.getPackage().getImplementationVersion()};
+        }
     }
 
     /** The checkout's script runs the benchmarks itself, so only a distribution reaches this command. */
