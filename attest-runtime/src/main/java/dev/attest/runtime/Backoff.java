@@ -21,4 +21,9 @@ public final class Backoff {
         resetAtMs = nowMs + RESET_FACTOR * maximumMs;
         return delayMs;
     }
+
+    /** Records a failure only if it needs no delay, and returns whether it did. */
+    public boolean recordIfIsolated(long nowMs) {
+        return nowMs >= resetAtMs && recordFailure(nowMs) == 0;
+    }
 }

@@ -37,7 +37,7 @@ final class ActiveTask implements Participant {
     private boolean isStoreUsable = true;
     private boolean isEnlisted;
     private boolean isInFlight;
-    private boolean hasSealed;
+    private boolean hasCaughtUp;
     private long enlistedBytes;
 
     ActiveTask(VerifiedState state, TopicPartition changelog, TaskContext context, TaskHost host) {
@@ -78,10 +78,23 @@ final class ActiveTask implements Participant {
             return false;
         }
         if (!host.getCommitter().isFull() && execution.processInput()) {
-            host.scheduleStep(0);
+            host.recordProcessing();
         }
         enlistStagedWork();
+        if (!hasCaughtUp && isEnlisted && execution.getInputLag() == 0) {
+            // The input that waited for the acquisition sets the stall.
+            hasCaughtUp = true;
+            host.getCommitter().requestCommit();
+        }
         return true;
+    }
+
+    /** Asks for a commit of what is staged, and returns whether a transaction has taken it. */
+    boolean pollSeal() {
+        if (isEnlisted) {
+            host.getCommitter().requestCommit();
+        }
+        return !isEnlisted;
     }
 
     private void enlistStagedWork() {
@@ -90,10 +103,6 @@ final class ActiveTask implements Participant {
             host.getCommitter().enlist(this, stagedBytes - enlistedBytes);
             enlistedBytes = stagedBytes;
             isEnlisted = true;
-            if (!hasSealed) {
-                // The input that waited through the failover sets the stall.
-                host.getCommitter().requestCommit();
-            }
         }
     }
 
@@ -104,8 +113,7 @@ final class ActiveTask implements Participant {
             return true;
         }
         enlistStagedWork();
-        if (isEnlisted && !isAbandoned) {
-            host.getCommitter().requestCommit();
+        if (!isAbandoned && !pollSeal()) {
             return false;
         }
         return !isInFlight;
@@ -146,7 +154,6 @@ final class ActiveTask implements Participant {
             CommitRecord record = buffer.seal(lease.getSession().getId(), lease.getClaimOffset(), staged.progress());
             List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;
-            hasSealed = true;
             return new Share(staged.outputs(), record, parts);
         } catch (StoreException e) {
             failStore(e);

@@ -49,7 +49,6 @@ public final class Task {
     private final TaskReporter reporter;
     private final CommittedReads reads = new CommittedReads();
     private final Backoff claimBackoff = new Backoff(20, 1_000);
-    private final Backoff failureBackoff = new Backoff(1_000, 60_000);
     private final Backoff copyBackoff = new Backoff(1_000, 60_000);
     private final RepeatedFinding lostPositions = new RepeatedFinding();
     private final LateClaims lateClaims;
@@ -88,11 +87,20 @@ public final class Task {
 
     /** Returns whether the task holds nothing of its host, and detaches it if so. */
     public boolean detachFromHost() {
+        cancelHostRequests();
+        return phase instanceof Closed;
+    }
+
+    /** Cancels the requests of a task without a claim, which are bound to its host's thread. */
+    private void cancelHostRequests() {
         lateClaims.reset();
         if (phase instanceof Closed closed) {
             closed.retention().close();
         }
-        return phase instanceof Closed;
+    }
+
+    public boolean holdsLease() {
+        return phase.holdsLease();
     }
 
     public boolean isRunning() {
@@ -172,12 +180,12 @@ public final class Task {
             return new Restoring(new Follower(copy, createChangelog(host), host));
         } else if (phase instanceof Following following) {
             return isPlaced ? advanceFollowing(following, control, isOwner, host) : leavePhase(null, host);
-        } else if (!isOwner) {
-            return leavePhase(null, host);
         } else if (phase instanceof Acquiring acquiring) {
-            return advanceAcquiring(acquiring.acquisition(), host);
+            return isOwner ? advanceAcquiring(acquiring.acquisition(), host) : leavePhase(null, host);
         }
-        return advanceRunning(((Running) phase).task(), host);
+        ActiveTask task = ((Running) phase).task();
+        // Input that arrives before the last transaction starts does not have to wait for the next owner.
+        return !isOwner && task.pollSeal() ? leavePhase(null, host) : advanceRunning(task, host);
     }
 
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
@@ -286,7 +294,7 @@ public final class Task {
             return phase;
         }
         boolean isIsolated =
-                !(failure instanceof UnsupportedFormatException) && failureBackoff.recordFailure(host.getNowMs()) == 0;
+                !(failure instanceof UnsupportedFormatException) && copyBackoff.recordIfIsolated(host.getNowMs());
         return leavePhase(isIsolated ? null : new Fault(Fault.Kind.COPY, reason), host);
     }
 
@@ -304,7 +312,7 @@ public final class Task {
             if (phase instanceof Following following) {
                 following.follower().close();
             }
-            detachFromHost();
+            cancelHostRequests();
             return phase instanceof Halted ? phase : enterUnclaimed(fault, host);
         }
         if (fault != null) {

@@ -21,6 +21,9 @@ public interface TaskHost extends Scheduling {
 
     void chargeRestoreBudget(long byteCount);
 
+    /** Notes that a task has processed input and can have more, and schedules the next step. */
+    void recordProcessing();
+
     /** Returns whether the worker is closing its copies. */
     boolean isClosing();
 }

@@ -20,12 +20,6 @@ import org.apache.kafka.common.TopicPartition;
 
 /** One processing thread: steps its tasks in turn and commits them in one session. */
 final class TaskLoop extends Loop implements TaskHost {
-    /** About two milliseconds of applying. */
-    private static final long RESTORE_BYTES_PER_STEP = 256 << 10;
-
-    /** Without a running task to delay, longer slices keep a task's keys in the CPU cache (journal/rebuild.md). */
-    private static final long UNSHARED_RESTORE_BYTES_PER_STEP = 4 << 20;
-
     private static final long OFFSET_PUBLISH_INTERVAL_MS = 1_000;
     /** Repairs a lost or expired copy of the offsets of idle tasks. */
     private static final long OFFSET_REPUBLISH_INTERVAL_MS = 15_000;
@@ -38,9 +32,9 @@ final class TaskLoop extends Loop implements TaskHost {
     private final LogReader changelogReader;
     private final Queue<TaskSlot> arrivals = new ConcurrentLinkedQueue<>();
     private final List<TaskSlot> slots = new ArrayList<>();
+    private final RestoreBudget restoreBudget = new RestoreBudget();
     private Map<TopicPartition, Long> publishedOffsets = Map.of();
     private volatile long stalledSinceMs = Long.MAX_VALUE;
-    private long restoreBudgetBytes;
     private long nextPublishMs = Long.MIN_VALUE;
     private long nextRepublishMs = Long.MIN_VALUE;
     private int firstIndex;
@@ -89,19 +83,23 @@ final class TaskLoop extends Loop implements TaskHost {
 
     /** Starts with another task each time, so that none is always last for the shared budgets. */
     private void stepTasks() {
-        restoreBudgetBytes = hasRunningTask() ? RESTORE_BYTES_PER_STEP : UNSHARED_RESTORE_BYTES_PER_STEP;
+        restoreBudget.startStep(hasRunningTask(), updateTime());
         int slotCount = slots.size();
         int nextFirstIndex = -1;
         for (int count = 0; count < slotCount; count++) {
             int index = (firstIndex + count) % slotCount;
             TaskSlot slot = slots.get(index);
+            long startMs = getNowMs();
+            restoreBudget.startTask(slot.getTask().holdsLease(), startMs);
             slot.getTask().step(this, !equals(slot.getTarget()));
-            if (nextFirstIndex < 0 && (restoreBudgetBytes <= 0 || committer.isFull())) {
+            boolean isExhausted = restoreBudget.finishTask(updateTime());
+            if (nextFirstIndex < 0 && (isExhausted || committer.isFull())) {
                 nextFirstIndex = index + 1;
             }
-            if (getNowMs() != updateTime()) {
+            if (getNowMs() != startMs) {
                 stalledSinceMs = Math.min(getNowMs(), committer.getStalledSinceMs());
                 pollCommitter();
+                updateTime();
             }
         }
         firstIndex = nextFirstIndex < 0 ? firstIndex : nextFirstIndex;
@@ -167,15 +165,22 @@ final class TaskLoop extends Loop implements TaskHost {
 
     @Override
     public boolean hasRestoreBudget() {
-        if (restoreBudgetBytes <= 0) {
+        boolean isAvailable = restoreBudget.isAvailable(updateTime());
+        if (!isAvailable) {
             scheduleStep(0);
         }
-        return restoreBudgetBytes > 0;
+        return isAvailable;
     }
 
     @Override
     public void chargeRestoreBudget(long byteCount) {
-        restoreBudgetBytes -= byteCount;
+        restoreBudget.charge(byteCount);
+    }
+
+    @Override
+    public void recordProcessing() {
+        restoreBudget.recordProcessing();
+        scheduleStep(0);
     }
 
     @Override
