@@ -13,6 +13,7 @@ class BenchCommandTest {
             throughput --scenarios=fast              | --scenarios has 'fast'
             throughput --systems=spark               | --systems has 'spark'
             throughput --live-ids=0                  | --live-ids is 0
+            recovery --imported-ids=-1               | --imported-ids is -1
             recovery --faults=flood                  | --faults has 'flood'
             recovery --faults=kill-broker --brokers=1 | --brokers is 1
             """)

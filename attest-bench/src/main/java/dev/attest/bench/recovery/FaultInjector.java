@@ -3,8 +3,8 @@ package dev.attest.bench.recovery;
 import dev.attest.bench.system.Assignment;
 import dev.attest.bench.testbed.Deployment;
 import dev.attest.bench.testbed.Host;
+import dev.attest.harness.check.WaitRecorder;
 import dev.attest.harness.cluster.ChildProcess;
-import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,60 +12,77 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
-import org.apache.kafka.common.ElectionType;
 
 /** Injects one fault into a settled job, reports what it cost, and repairs it. */
 final class FaultInjector {
     /** A fault also delays inputs that arrived just before it. */
     private static final long LOOKBACK_MS = 500;
 
+    /** The part of a rebuild in which the p99 is measured, unless a task returns sooner. */
+    private static final Duration REBUILD_OBSERVATION = Duration.ofSeconds(15);
+    /** A move can show in the assignment this long after it began. */
+    private static final long ASSIGNMENT_AGE_MS = 2_500;
+
     private static final int WORKER_COUNT = Layout.STANDBY.workerCount;
 
     private final LoadedJob job;
     private final Deployment deployment;
     private final LocalCluster cluster;
+    private final RecoveryOptions options;
     private final ObjDoubleConsumer<String> results;
-    private Assignment before;
+    private Assignment assignment;
     private long startMs;
 
     /** {@code results} receives the name and value of each measure. */
-    FaultInjector(LoadedJob job, Assignment assignment, LocalCluster cluster, ObjDoubleConsumer<String> results) {
+    FaultInjector(
+            LoadedJob job,
+            Assignment assignment,
+            LocalCluster cluster,
+            RecoveryOptions options,
+            ObjDoubleConsumer<String> results) {
         this.job = job;
+        this.assignment = assignment;
         this.cluster = cluster;
+        this.options = options;
         this.results = results;
         deployment = job.deployment;
-        before = assignment;
     }
 
-    /** Returns the time of the fault. {@code round} varies the victim. */
-    long injectFault(Fault fault, int round, Duration soakDuration) {
+    /** Returns the assignment once the job has settled again. {@code round} varies the victim. */
+    Assignment injectFault(Fault fault, int round) {
         startMs = System.currentTimeMillis();
+        long faultMs = startMs;
         switch (fault) {
             case KILL -> failWorker(chooseWorker(round, false), ChildProcess::kill, ChildProcess::start);
-            case PAUSE -> failWorker(chooseWorker(round, false), ChildProcess::pause, ChildProcess::resume);
+            case PAUSE -> pauseWorker(chooseWorker(round, false));
             case KILL_COORDINATOR -> failWorker(chooseWorker(round, true), ChildProcess::kill, ChildProcess::start);
-            case DESTROY -> destroyWorker(chooseWorker(round, false));
+            case DESTROY ->
+                destroyWorker(
+                        chooseWorker(round, false), options.injectionCount - round <= options.completeRebuildCount);
             case ROLLING_RESTART -> restartGracefully(round % WORKER_COUNT);
             case SCALE -> scaleOutAndIn();
             case KILL_BROKER -> killBroker(round % cluster.getBrokers().size());
-            case SOAK -> soak(soakDuration);
+            case SOAK -> soak(Duration.ofSeconds(options.soakSeconds));
             case RESTART, RESTART_4X -> restartAfterKill(directory -> {});
             case RESTART_UNCACHED -> restartAfterKill(Host::evictFromPageCache);
             case DISK_LOST -> loseDisk();
         }
-        return startMs;
+        // The wait of an input that arrived just before the fault belongs to the stall.
+        WaitRecorder.Summary before = job.waits.summarize(faultMs - 2_500, faultMs - LOOKBACK_MS);
+        results.accept("p99 before, ms", (double) before.p99Ms());
+        return assignment;
     }
 
+    /** Chooses among the workers that run a task. */
     private int chooseWorker(int round, boolean isCoordinator) {
         return IntStream.range(round, round + WORKER_COUNT)
                 .map(index -> index % WORKER_COUNT)
-                .filter(index -> before.coordinator()
+                .filter(index -> assignment.owners().containsValue(Deployment.getWorkerName(index)))
+                .filter(index -> assignment
+                        .coordinator()
                         .map(name -> name.equals(Deployment.getWorkerName(index)) == isCoordinator)
                         .orElse(true))
                 .findFirst()
@@ -76,88 +93,112 @@ final class FaultInjector {
         failure.accept(deployment.getWorker(index));
         job.waitUntilCaughtUp();
         results.accept("stall, s", getStallSeconds());
+        startMs = System.currentTimeMillis();
         repair.accept(deployment.getWorker(index));
+        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        results.accept("longest wait during the return, s", getStallSeconds());
+    }
+
+    /** The worker resumes, and is then restarted: attest gives no tasks to a process that was paused repeatedly. */
+    private void pauseWorker(int index) {
+        failWorker(index, ChildProcess::pause, worker -> {
+            worker.resume();
+            job.waitUntilCaughtUp();
+            worker.stop();
+            worker.start();
+        });
     }
 
     /** The survivors and the replacement rebuild the lost copies while all tasks run. */
-    private void destroyWorker(int index) {
-        results.accept("p99 before, ms", (double)
-                job.waits.summarize(startMs - 4000, startMs - LOOKBACK_MS).p99Ms());
-        deployment.getWorker(index).kill();
-        Host.deleteDirectory(deployment.getStateDirectory(index));
-        long caughtUpMs = job.waitUntilCaughtUp();
+    private void destroyWorker(int index, boolean isRebuildComplete) {
+        ChildProcess worker = deployment.getWorker(index);
+        Path directory = deployment.getStateDirectory(index);
+        Path oldDirectory = directory.resolveSibling("destroyed");
+        Host.deleteDirectory(oldDirectory);
+        worker.kill();
+        Host.moveDirectory(directory, oldDirectory);
+        job.waitUntilCaughtUp();
         results.accept("stall, s", getStallSeconds());
-        deployment.getWorker(index).start();
-        job.waitUntilSettled(WORKER_COUNT);
-        results.accept("p99 during the rebuild, ms", (double)
-                job.waits.summarize(caughtUpMs, Long.MAX_VALUE).p99Ms());
+        if (isRebuildComplete) {
+            Host.deleteDirectory(oldDirectory);
+        }
+        long rebuildMs = System.currentTimeMillis();
+        worker.start();
+        observeRebuild(Deployment.getWorkerName(index), rebuildMs);
+        if (!isRebuildComplete) {
+            worker.stop();
+            Host.deleteDirectory(directory);
+            Host.moveDirectory(oldDirectory, directory);
+            worker.start();
+        }
+        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.REBUILD_TIMEOUT);
+        if (isRebuildComplete) {
+            results.accept("longest wait during the hand-back, s", getStallSeconds());
+            results.accept("time until settled, s", (System.currentTimeMillis() - rebuildMs) / 1e3);
+        }
+    }
+
+    /** Reports the waits until the first task moves to {@code worker}, and sets {@link #startMs} to that time. */
+    private void observeRebuild(String worker, long rebuildMs) {
+        long endMs = rebuildMs + REBUILD_OBSERVATION.toMillis() + ASSIGNMENT_AGE_MS;
+        // An older assignment could still show the tasks of the destroyed worker.
+        Host.sleep(Duration.ofMillis(ASSIGNMENT_AGE_MS));
+        while (System.currentTimeMillis() < endMs
+                && !job.readAssignment().owners().containsValue(worker)) {
+            Host.sleep(Duration.ofMillis(250));
+        }
+        startMs = System.currentTimeMillis() - ASSIGNMENT_AGE_MS;
+        job.waitUntilCaughtUp();
+        WaitRecorder.Summary rebuild = job.waits.summarize(rebuildMs, startMs);
+        if (startMs - rebuildMs >= 1_000) {
+            results.accept("p99 during the rebuild, ms", (double) rebuild.p99Ms());
+            results.accept("rebuild observed for, s", (startMs - rebuildMs) / 1e3);
+        }
     }
 
     private void restartGracefully(int index) {
         deployment.getWorker(index).stop();
         deployment.getWorker(index).start();
-        reportMoves("", WORKER_COUNT, Deployment.getWorkerName(index));
+        reportMoves("", WORKER_COUNT, Deployment.getWorkerName(index), LoadedJob.SETTLE_TIMEOUT);
     }
 
     private void scaleOutAndIn() {
         String name = Deployment.getWorkerName(WORKER_COUNT);
         job.startWorker(WORKER_COUNT);
-        before = reportMoves("out: ", WORKER_COUNT + 1, name);
+        reportMoves("out: ", WORKER_COUNT + 1, name, LoadedJob.REBUILD_TIMEOUT);
         startMs = System.currentTimeMillis();
         deployment.getWorker(WORKER_COUNT).stop();
-        reportMoves("in: ", WORKER_COUNT, name);
+        reportMoves("in: ", WORKER_COUNT, name, LoadedJob.REBUILD_TIMEOUT);
         Host.deleteDirectory(deployment.getStateDirectory(WORKER_COUNT));
     }
 
     /** A task counts as moved if its owner has changed, or was {@code worker}, to which it may have returned. */
-    private Assignment reportMoves(String prefix, int workerCount, String worker) {
-        Assignment after = job.waitUntilSettled(workerCount);
+    private void reportMoves(String prefix, int workerCount, String worker, Duration timeout) {
+        Assignment after = job.waitUntilSettled(workerCount, timeout);
         Map<Boolean, Long> longestMs = new HashMap<>();
         job.waits
                 .getMaxMsByPartition(startMs - LOOKBACK_MS, Long.MAX_VALUE)
                 .forEach((partition, waitMs) -> longestMs.merge(
                         hasMoved(partition, after)
-                                || worker.equals(before.owners().get(partition)),
+                                || worker.equals(assignment.owners().get(partition)),
                         waitMs,
                         Math::max));
         longestMs.forEach((isMoved, waitMs) ->
                 results.accept(prefix + "stall of " + (isMoved ? "moved" : "other") + " tasks, s", waitMs / 1e3));
-        return after;
+        assignment = after;
     }
 
     private void killBroker(int brokerId) {
-        ChildProcess broker = cluster.getBrokers().get(brokerId);
-        broker.kill();
-        List<String> topics = List.of(deployment.getOutput().name());
-        ClusterAdmin.waitUntil(
-                "new leaders",
-                () -> ClusterAdmin.getResult(cluster.getAdmin()
-                                .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(500))
-                                .allTopicNames())
-                        .values()
-                        .stream()
-                        .flatMap(topic -> topic.partitions().stream())
-                        .allMatch(partition ->
-                                partition.leader() != null && partition.leader().id() != brokerId));
-        results.accept("leader election, s", (System.currentTimeMillis() - startMs) / 1e3);
-        Assignment after = job.waitUntilSettled(WORKER_COUNT);
+        BrokerFailure brokers = new BrokerFailure(cluster);
+        brokers.killBroker(brokerId, deployment.getOutput().name());
+        double electionSeconds = (System.currentTimeMillis() - startMs) / 1e3;
+        Assignment after = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        results.accept("leader election, s", electionSeconds);
         results.accept("stall, s", getStallSeconds());
+        results.accept("stall beyond the election, s", getStallSeconds() - electionSeconds);
         results.accept("tasks moved", countMoves(after));
-        broker.start();
-        cluster.waitForBrokers();
-        ClusterAdmin.waitUntil("complete replicas", this::isFullyReplicated);
-        ClusterAdmin.getResult(
-                cluster.getAdmin().electLeaders(ElectionType.PREFERRED, null).partitions());
-    }
-
-    private boolean isFullyReplicated() {
-        var admin = cluster.getAdmin();
-        Set<String> topics = ClusterAdmin.getResult(
-                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
-        return ClusterAdmin.getResult(admin.describeTopics(topics).allTopicNames()).values().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .allMatch(partition ->
-                        partition.isr().size() == partition.replicas().size());
+        brokers.restoreBrokers();
+        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
     }
 
     /** A busy loop competes for each worker's cores, so that they are never idle. */
@@ -168,19 +209,38 @@ final class FaultInjector {
                         job.getCores(index).confineCommand(List.of("sh", "-c", "while :; do :; done")),
                         Map.of()))
                 .toList();
+        double startCpuSeconds = sumCpuSeconds();
         double moveCount = 0;
-        while (System.currentTimeMillis() < startMs + duration.toMillis()) {
-            Host.sleep(Duration.ofSeconds(5));
-            Assignment after = deployment.readAssignment();
-            moveCount += countMoves(after);
-            before = after;
+        for (int second = 1; System.currentTimeMillis() < startMs + duration.toMillis(); second++) {
+            Host.sleep(Duration.ofSeconds(1));
+            Assignment after = job.readAssignment();
+            double count = countMoves(after);
+            if (count > 0) {
+                System.err.println("after " + second + " s of the soak: " + after);
+            }
+            moveCount += count;
+            assignment = after;
+            if (second % 60 == 0) {
+                job.deleteCheckedRecords();
+            }
         }
+        double seconds = (System.currentTimeMillis() - startMs) / 1e3;
+        results.accept("length, s", seconds);
+        results.accept(
+                "cores used per worker, without the busy loop",
+                (sumCpuSeconds() - startCpuSeconds) / seconds / WORKER_COUNT);
         loops.forEach(ChildProcess::kill);
         job.waitUntilCaughtUp();
         results.accept("tasks moved", moveCount);
         results.accept("stall, s", getStallSeconds());
         results.accept(
                 "p99, ms", (double) job.waits.summarize(startMs, Long.MAX_VALUE).p99Ms());
+    }
+
+    private double sumCpuSeconds() {
+        return IntStream.range(0, WORKER_COUNT)
+                .mapToDouble(index -> Host.getCpuSeconds(deployment.getWorker(index)))
+                .sum();
     }
 
     /** Returns the stall, without the time that {@code damage} took. */
@@ -191,7 +251,7 @@ final class FaultInjector {
         damage.accept(deployment.getStateDirectory(0));
         double damageSeconds = (System.currentTimeMillis() - killedMs) / 1e3;
         worker.start();
-        job.waitUntilCaughtUp();
+        job.waitUntilSettled(1, LoadedJob.REBUILD_TIMEOUT);
         double stallSeconds = getStallSeconds() - damageSeconds;
         results.accept("stall, s", stallSeconds);
         return stallSeconds;
@@ -199,7 +259,8 @@ final class FaultInjector {
 
     private void loseDisk() {
         double stallSeconds = restartAfterKill(Host::deleteDirectory);
-        double idCount = (double) deployment.getInput().getLiveIdCount();
+        double idCount = (double) deployment.getInput().getLiveIdCount()
+                + deployment.getInput().getImportedIdCount();
         results.accept(
                 "live IDs/s per core, JVM start included",
                 idCount / stallSeconds / job.getCores(0).size());
@@ -210,12 +271,13 @@ final class FaultInjector {
     }
 
     private double countMoves(Assignment after) {
-        return (double) before.owners().keySet().stream()
+        return (double) assignment.owners().keySet().stream()
                 .filter(partition -> hasMoved(partition, after))
                 .count();
     }
 
     private boolean hasMoved(int partition, Assignment after) {
-        return !Objects.equals(before.owners().get(partition), after.owners().get(partition));
+        return !Objects.equals(
+                assignment.owners().get(partition), after.owners().get(partition));
     }
 }

@@ -1,5 +1,7 @@
 package dev.attest.bench.recovery;
 
+import java.util.Locale;
+
 /** The workers and state on which a fault is injected. Faults with the same layout share their filled state. */
 enum Layout {
     /** Three workers with one standby for each task. */
@@ -19,5 +21,10 @@ enum Layout {
         this.workerCount = workerCount;
         this.standbyCount = standbyCount;
         this.stateMultiplier = stateMultiplier;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

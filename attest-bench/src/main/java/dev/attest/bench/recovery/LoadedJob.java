@@ -1,6 +1,7 @@
 package dev.attest.bench.recovery;
 
 import dev.attest.bench.system.Assignment;
+import dev.attest.bench.system.AssignmentReader;
 import dev.attest.bench.system.WorkerSpec;
 import dev.attest.bench.testbed.Cores;
 import dev.attest.bench.testbed.Deployment;
@@ -8,94 +9,125 @@ import dev.attest.bench.testbed.Host;
 import dev.attest.bench.testbed.ResultCheck;
 import dev.attest.harness.check.WaitRecorder;
 import dev.attest.harness.load.LoadGenerator;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A deployment under steady load, with every result checked and every wait recorded. */
 final class LoadedJob implements AutoCloseable {
+    /** Covers two probing rebalances of Kafka Streams. */
+    static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(150);
+
+    static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(15);
+
     private static final long PROMPT_MS = 700;
+    /** The limit for a prompt result grows by this share of the time waited, for a system with long steady waits. */
+    private static final double PROMPT_GROWTH = 0.05;
+
     private static final int PROMPT_CHECK_COUNT = 3;
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(300);
-    private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+    /** Longer than the age of an assignment, so that a move which is under way is seen. */
+    private static final long STABLE_MS = 2_500;
 
     final Deployment deployment;
     final WaitRecorder waits;
 
     private final Layout layout;
     private final Cores cores;
-    private final int coresPerWorker;
+    private final RecoveryOptions options;
     private final ResultCheck check;
-    private final LoadGenerator load;
+    private final AssignmentReader assignments;
+    private @Nullable LoadGenerator load;
+    private int settleTimeoutCount;
 
-    /** Starts the workers and the load. {@code check} must have seen a result for every input so far. */
-    LoadedJob(
-            Deployment deployment,
-            ResultCheck check,
-            Layout layout,
-            Cores cores,
-            int coresPerWorker,
-            int ratePerWorker) {
+    /** Starts the workers, and returns once they have processed all earlier input. */
+    LoadedJob(Deployment deployment, ResultCheck check, Layout layout, Cores cores, RecoveryOptions options) {
         this.deployment = deployment;
         this.check = check;
         this.layout = layout;
         this.cores = cores;
-        this.coresPerWorker = coresPerWorker;
+        this.options = options;
         IntStream.range(0, layout.workerCount).forEach(this::startWorker);
+        assignments = deployment.openAssignmentReader();
+        deployment.waitForResults(check);
         waits = check.startRecordingWaits();
+    }
+
+    /** Replaces the load. */
+    void setRate(int ratePerWorker) {
+        stopLoad();
         load = deployment.getInput().startLoad((double) ratePerWorker * layout.workerCount);
     }
 
     void startWorker(int index) {
-        deployment.startWorker(index, getCores(index), 1, layout.standbyCount, WorkerSpec.Traffic.STEADY);
+        deployment.startWorker(
+                index, getCores(index), options.threadCount, layout.standbyCount, WorkerSpec.Traffic.STEADY);
+    }
+
+    /** Replaces all workers with new processes, whatever a failed injection has left. */
+    void restartWorkers() {
+        deployment.killWorkers();
+        IntStream.range(0, layout.workerCount).forEach(this::startWorker);
     }
 
     Cores getCores(int workerIndex) {
-        return cores.select(workerIndex * coresPerWorker, coresPerWorker);
+        return cores.select(workerIndex * options.coresPerWorker, options.coresPerWorker);
     }
 
-    /** Waits until results have been prompt for several checks in a row, and returns the time of the first of them. */
-    long waitUntilCaughtUp() {
-        long deadlineMs = System.currentTimeMillis() + SETTLE_TIMEOUT.toMillis();
-        List<Long> promptTimes = new ArrayList<>();
-        while (promptTimes.size() < PROMPT_CHECK_COUNT) {
-            Host.sleep(CHECK_INTERVAL);
-            long startMs = System.currentTimeMillis();
-            requireBefore(deadlineMs, "catch up with the input");
-            deployment.waitForResults(check);
-            promptTimes.add(startMs);
-            if (System.currentTimeMillis() - startMs > PROMPT_MS) {
-                promptTimes.clear();
+    Assignment readAssignment() {
+        return assignments.readAssignment();
+    }
+
+    /** Returns how often the job has not settled in time, so that the benchmark went on without that. */
+    int getSettleTimeoutCount() {
+        return settleTimeoutCount;
+    }
+
+    /** Waits until results have been prompt for several checks in a row. */
+    void waitUntilCaughtUp() {
+        waitUntilPrompt(0, SETTLE_TIMEOUT, System.currentTimeMillis());
+    }
+
+    /**
+     * Waits until results are prompt, and all tasks run on exactly {@code workerCount} workers, have their standbys and
+     * stay where they are. Also returns after {@code timeout}, and throws if a worker has exited.
+     */
+    Assignment waitUntilSettled(int workerCount, Duration timeout) {
+        long startMs = System.currentTimeMillis();
+        if (layout.workerCount == 1) {
+            waitUntilPrompt(1, timeout, startMs);
+            return Assignment.UNKNOWN;
+        }
+        Assignment previous = readAssignment();
+        long changedMs = startMs;
+        while (waitUntilPrompt(workerCount, timeout, startMs)) {
+            Assignment current = readAssignment();
+            if (!current.equals(previous)) {
+                changedMs = System.currentTimeMillis();
+            }
+            previous = current;
+            if (current.owners().size() == deployment.getOutput().partitionCount()
+                    && new HashSet<>(current.owners().values()).size() == workerCount
+                    && !current.isRestoring()
+                    && System.currentTimeMillis() - changedMs >= STABLE_MS) {
+                break;
             }
         }
-        return promptTimes.get(0);
+        return previous;
     }
 
-    /** Waits until all tasks run, on exactly {@code workerCount} workers, and none has moved while catching up. */
-    Assignment waitUntilSettled(int workerCount) {
-        long deadlineMs = System.currentTimeMillis() + SETTLE_TIMEOUT.toMillis();
-        Map<Integer, String> previousOwners = Map.of();
-        while (true) {
-            waitUntilCaughtUp();
-            Assignment assignment = deployment.readAssignment();
-            Map<Integer, String> owners = assignment.owners();
-            boolean isSpread = owners.size() == deployment.getOutput().partitionCount()
-                    && new HashSet<>(owners.values()).size() == workerCount;
-            if (layout.workerCount == 1 || (isSpread && owners.equals(previousOwners))) {
-                return assignment;
-            }
-            requireBefore(deadlineMs, "spread its tasks over " + workerCount + " workers: " + owners);
-            previousOwners = owners;
+    /** Checks the results so far, and frees their space. */
+    void deleteCheckedRecords() {
+        check.checkAndDeleteResults();
+        if (options.isInputDiscarded) {
+            check.deleteCheckedInput(deployment.getInput().getTopic());
         }
     }
 
     /** Stops the load, checks the last results and stops the workers. */
-    void finish() throws IOException {
-        load.stop();
+    void finish() {
+        stopLoad();
         deployment.waitForResults(check);
         deployment.stopWorkers();
         check.checkAndDeleteResults();
@@ -103,13 +135,34 @@ final class LoadedJob implements AutoCloseable {
 
     @Override
     public void close() {
-        load.close();
+        assignments.close();
+        if (load != null) {
+            load.close();
+        }
     }
 
-    private void requireBefore(long deadlineMs, String goal) {
-        if (System.currentTimeMillis() > deadlineMs) {
-            throw new IllegalStateException(
-                    "in " + SETTLE_TIMEOUT + ", " + deployment.getSystem().name() + " did not " + goal);
+    private void stopLoad() {
+        if (load != null) {
+            load.stop();
         }
+    }
+
+    /** Returns false once {@code timeout} has passed since {@code startMs}. */
+    private boolean waitUntilPrompt(int liveWorkerCount, Duration timeout, long startMs) {
+        for (int promptCount = 0; promptCount < PROMPT_CHECK_COUNT; ) {
+            Host.sleep(CHECK_INTERVAL);
+            IntStream.range(0, liveWorkerCount)
+                    .forEach(index -> deployment.getWorker(index).requireAlive());
+            long checkMs = System.currentTimeMillis();
+            if (checkMs - startMs > timeout.toMillis()) {
+                System.err.println("not settled after " + timeout + ": " + readAssignment());
+                settleTimeoutCount++;
+                return false;
+            }
+            deployment.waitForResults(check);
+            boolean isPrompt = System.currentTimeMillis() - checkMs <= PROMPT_MS + PROMPT_GROWTH * (checkMs - startMs);
+            promptCount = isPrompt ? promptCount + 1 : 0;
+        }
+        return true;
     }
 }

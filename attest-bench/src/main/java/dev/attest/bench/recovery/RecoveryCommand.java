@@ -1,8 +1,6 @@
 package dev.attest.bench.recovery;
 
 import dev.attest.bench.report.Report;
-import dev.attest.bench.report.WaitPlot;
-import dev.attest.bench.system.Assignment;
 import dev.attest.bench.system.AttestSystem;
 import dev.attest.bench.system.SystemUnderTest;
 import dev.attest.bench.testbed.Deployment;
@@ -15,12 +13,8 @@ import dev.attest.harness.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,6 +29,9 @@ public final class RecoveryCommand implements Callable<Integer> {
 
     @Mixin
     private TestbedOptions testbedOptions = new TestbedOptions();
+
+    @Mixin
+    private RecoveryOptions options = new RecoveryOptions();
 
     @Option(
             names = "--faults",
@@ -54,18 +51,6 @@ public final class RecoveryCommand implements Callable<Integer> {
     private List<Integer> rates = List.of();
 
     @Option(
-            names = "--injections",
-            defaultValue = "3",
-            description = "Of each fault, at each rate (default: ${DEFAULT-VALUE}).")
-    private int injectionCount;
-
-    @Option(
-            names = "--cores-per-worker",
-            defaultValue = "2",
-            description = "Each worker has one processing thread (default: ${DEFAULT-VALUE}).")
-    private int coresPerWorker;
-
-    @Option(
             names = "--brokers",
             defaultValue = "3",
             description = "1, or 3 for replication (default: ${DEFAULT-VALUE}).")
@@ -79,24 +64,19 @@ public final class RecoveryCommand implements Callable<Integer> {
     private int commitSize;
 
     @Option(
-            names = "--soak-seconds",
-            defaultValue = "60",
-            description = "The length of the soak (default: ${DEFAULT-VALUE}).")
-    private int soakSeconds;
-
-    @Option(
             names = "--output-directory",
             defaultValue = "target/bench",
             description =
-                    "Receives the waits through each fault's last injection, as CSV and SVG (default: ${DEFAULT-VALUE}).")
+                    "Receives the waits through each fault's median injection, as CSV and SVG. Series of other systems stay (default: ${DEFAULT-VALUE}).")
     private Path outputDirectory = Path.of("");
 
-    private final Report report = new Report();
-    private final Map<String, WaitPlot> plots = new LinkedHashMap<>();
+    private Report report = new Report(null);
+    private boolean hasFailedInjection;
 
     @Override
     public Integer call() throws IOException {
         List<SystemUnderTest> systems = testbedOptions.systems.createSystems();
+        report = new Report(testbedOptions.tableFile);
         List<Fault> faults = faultNames.stream().map(Fault::parse).toList();
         if (brokerCount != 3 && (brokerCount != 1 || faults.contains(Fault.KILL_BROKER))) {
             throw new IllegalArgumentException(
@@ -106,7 +86,7 @@ public final class RecoveryCommand implements Callable<Integer> {
                 .mapToInt(fault -> fault.layout.workerCount + (fault == Fault.SCALE ? 1 : 0))
                 .max()
                 .orElseThrow();
-        try (Testbed testbed = new Testbed(testbedOptions, brokerCount, workerCount * coresPerWorker)) {
+        try (Testbed testbed = new Testbed(testbedOptions, brokerCount, workerCount * options.coresPerWorker)) {
             for (Layout layout : Layout.values()) {
                 for (SystemUnderTest system : systems) {
                     List<Fault> selected = faults.stream()
@@ -118,22 +98,22 @@ public final class RecoveryCommand implements Callable<Integer> {
                 }
             }
         }
-        for (Map.Entry<String, WaitPlot> plot : plots.entrySet()) {
-            plot.getValue().writeFiles(outputDirectory, plot.getKey());
-        }
         System.out.print(report.formatTable());
-        return 0;
+        return hasFailedInjection ? 1 : 0;
     }
 
     private void runLayout(Testbed testbed, Layout layout, SystemUnderTest system, List<Fault> faults)
             throws IOException {
-        String inputName = layout.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + system.name();
+        String inputName = layout + "-" + system.name();
         Input input = new Input(
                 testbed,
                 inputName,
                 Workload.DEFAULT,
                 PARTITION_COUNT,
-                testbedOptions.liveIdCount * layout.stateMultiplier);
+                testbedOptions.liveIdCount * layout.stateMultiplier,
+                system.findImporter().isPresent() && layout != Layout.SMALL_COMMITS
+                        ? testbedOptions.importedIdCount * layout.stateMultiplier
+                        : 0);
         Deployment deployment = new Deployment(testbed, system, input);
         if (layout == Layout.SMALL_COMMITS
                 && system instanceof AttestSystem
@@ -142,36 +122,40 @@ public final class RecoveryCommand implements Callable<Integer> {
         }
         try (deployment;
                 ResultCheck check = deployment.startCheck()) {
-            deployment.fillState(check, layout.workerCount, layout.standbyCount);
-            for (int rate : rates) {
-                try (LoadedJob job =
-                        new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), coresPerWorker, rate)) {
-                    faults.forEach(fault -> injectRepeatedly(testbed, job, fault, rate));
-                    job.finish();
+            if (!deployment.isFilled()) {
+                deployment.fillState(check, layout.workerCount, layout.standbyCount);
+            }
+            try (LoadedJob job = new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options)) {
+                job.setRate(rates.get(0));
+                job.waitUntilSettled(layout.workerCount, LoadedJob.REBUILD_TIMEOUT);
+                reportStateSize(deployment, layout);
+                Host.sleep(Duration.ofSeconds(options.warmUpSeconds));
+                for (Fault fault : faults) {
+                    for (int rate : rates) {
+                        job.setRate(rate);
+                        hasFailedInjection |= !new FaultSeries(job, testbed.getCluster(), options, report, fault, rate)
+                                .runInjections(outputDirectory);
+                    }
                 }
+                job.finish();
             }
         }
     }
 
-    private void injectRepeatedly(Testbed testbed, LoadedJob job, Fault fault, int rate) {
-        String scenario = fault + " at " + rate + "/s";
-        String system = job.deployment.getSystem().name();
-        long faultMs = 0;
-        for (int round = 0; round < (fault == Fault.SOAK ? 1 : injectionCount); round++) {
-            Assignment assignment = job.waitUntilSettled(fault.layout.workerCount);
-            // The random part varies the fault's position in the commit and heartbeat intervals.
-            Host.sleep(Duration.ofMillis(1500 + ThreadLocalRandom.current().nextInt(1000)));
-            faultMs = new FaultInjector(
-                            job,
-                            assignment,
-                            testbed.getCluster(),
-                            (measure, value) -> report.addValue(scenario, system, measure, value))
-                    .injectFault(fault, round, Duration.ofSeconds(soakSeconds));
+    private void reportStateSize(Deployment deployment, Layout layout) {
+        String scenario = layout + " state";
+        Input input = deployment.getInput();
+        report.addValue(
+                scenario,
+                deployment.getSystem().name(),
+                "million IDs",
+                (input.getLiveIdCount() + input.getImportedIdCount()) / 1e6);
+        for (int index = 0; index < layout.workerCount; index++) {
+            report.addValue(
+                    scenario,
+                    deployment.getSystem().name(),
+                    "GB on a worker's disk",
+                    Host.getDirectoryBytes(deployment.getStateDirectory(index)) / 1e9);
         }
-        job.waitUntilSettled(fault.layout.workerCount);
-        plots.computeIfAbsent(
-                        fault + "-" + rate,
-                        name -> new WaitPlot("Longest wait for a result: " + scenario + " per worker"))
-                .addSeries(system, job.waits.getSeries(100), faultMs);
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.bench.recovery;
 
+import dev.attest.bench.system.AssignmentReader;
 import dev.attest.bench.system.Job;
 import dev.attest.bench.system.WorkerSpec;
 import dev.attest.bench.testbed.Deployment;
@@ -74,8 +75,10 @@ final class SmallCommitFill {
     void fillState() throws IOException {
         // A worker creates the topics and the identity record.
         deployment.startWorker(0, testbed.getAllCores(), 1, 0, WorkerSpec.Traffic.STEADY);
-        ClusterAdmin.waitUntil(
-                "running tasks", () -> deployment.readAssignment().owners().size() == job.partitionCount());
+        try (AssignmentReader assignments = deployment.openAssignmentReader()) {
+            ClusterAdmin.waitUntil(
+                    "running tasks", () -> assignments.readAssignment().owners().size() == job.partitionCount());
+        }
         deployment.stopWorkers();
         deployment.getInput().extendTo(deployment.getInput().getLiveIdCount());
         LogDescription description = describeTopics();

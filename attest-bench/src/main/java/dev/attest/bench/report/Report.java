@@ -1,5 +1,11 @@
 package dev.attest.bench.report;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the repeated measurements of each scenario and system, and formats their medians and ranges. */
 public final class Report {
@@ -16,13 +23,29 @@ public final class Report {
     private final Map<Row, Map<String, List<Double>>> rows = new LinkedHashMap<>();
     private final Set<String> systems = new LinkedHashSet<>();
 
+    private final @Nullable Path tableFile;
+
+    /** {@code tableFile} receives the table after each measurement, so that a failed run loses nothing. */
+    public Report(@Nullable Path tableFile) {
+        this.tableFile = tableFile;
+    }
+
     /** Adds one measurement, and prints it to standard error as progress. */
     public void addValue(String scenario, String system, String measure, double value) {
         systems.add(system);
         rows.computeIfAbsent(new Row(scenario, measure), row -> new HashMap<>())
                 .computeIfAbsent(system, name -> new ArrayList<>())
                 .add(value);
-        System.err.printf("%s, %s: %s = %s%n", scenario, system, measure, formatNumber(value));
+        System.err.printf(
+                "%tT %s, %s: %s = %s%n",
+                LocalTime.now(ZoneId.systemDefault()), scenario, system, measure, formatNumber(value));
+        if (tableFile != null) {
+            try {
+                Files.writeString(tableFile, formatTable());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     /** Returns a Markdown table with a column for each system. A cell is "median (minimum to maximum, n=count)". */
@@ -49,7 +72,7 @@ public final class Report {
     }
 
     private static String formatNumber(double value) {
-        int decimalCount = value >= 100 || value == 0 ? 0 : value >= 10 ? 1 : value >= 1 ? 2 : 3;
+        int decimalCount = Math.abs(value) >= 100 || value == 0 ? 0 : value >= 10 ? 1 : value >= 1 ? 2 : 3;
         return String.format(Locale.ROOT, "%,." + decimalCount + "f", value);
     }
 }

@@ -4,32 +4,46 @@ import dev.attest.harness.check.WaitRecorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Each system's longest wait over the seconds around one fault, as CSV and as an SVG plot. */
 public final class WaitPlot {
     private static final List<String> COLORS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7");
-    private static final int LEFT = 60;
+    private static final int LEFT = 64;
     private static final int TOP = 50;
-    private static final int WIDTH = 640;
+    private static final int WIDTH = 636;
     private static final int HEIGHT = 260;
-    private static final int SECONDS_BEFORE = 3;
-    private static final int SECONDS_AFTER = 13;
+    private static final int SECONDS_BEFORE = 2;
+    private static final int SECONDS_AFTER = 14;
 
     private record Point(double seconds, double waitSeconds) {}
 
     private final String title;
-    private final Map<String, List<Point>> seriesBySystem = new LinkedHashMap<>();
+    private final Map<String, List<Point>> seriesBySystem = new TreeMap<>();
 
     public WaitPlot(String title) {
         this.title = title;
     }
 
-    /** Adds the part of {@code series} around {@code faultMs}. */
+    /** Adds the series that an earlier or a concurrent run has written to {@code name}.csv. */
+    public void readSeries(Path directory, String name) throws IOException {
+        Path file = directory.resolve(name + ".csv");
+        if (Files.exists(file)) {
+            Files.readAllLines(file).stream()
+                    .skip(1)
+                    .map(line -> line.split(",", 3))
+                    .forEach(fields -> seriesBySystem
+                            .computeIfAbsent(fields[0], system -> new ArrayList<>())
+                            .add(new Point(Double.parseDouble(fields[1]), Double.parseDouble(fields[2]))));
+        }
+    }
+
+    /** Replaces the series of {@code system} with the part of {@code series} around {@code faultMs}. */
     public void addSeries(String system, List<WaitRecorder.Summary> series, long faultMs) {
         seriesBySystem.put(
                 system,
@@ -64,22 +78,7 @@ public final class WaitPlot {
                 <svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 720 360" font-family="sans-serif" font-size="13">
                 <rect width="720" height="360" fill="white"/>
                 """);
-        appendText(svg, LEFT, 22, "start", "black", title);
-        appendText(
-                svg,
-                LEFT + WIDTH / 2.0,
-                TOP + HEIGHT + 40,
-                "middle",
-                "black",
-                "arrival of the input, in seconds after the fault");
-        for (int seconds = 0; seconds <= maxSeconds; seconds += 1 + maxSeconds / 10) {
-            double y = toY(seconds, maxSeconds);
-            svg.append(String.format(Locale.ROOT, "<path d=\"M%d %.1fh%d\" stroke=\"#ddd\"/>\n", LEFT, y, WIDTH));
-            appendText(svg, LEFT - 8, y + 4, "end", "black", seconds + " s");
-        }
-        for (int seconds = -2; seconds <= SECONDS_AFTER; seconds += 2) {
-            appendText(svg, toX(seconds), TOP + HEIGHT + 18, "middle", "black", String.valueOf(seconds));
-        }
+        appendAxes(svg, maxSeconds);
         int index = 0;
         for (Map.Entry<String, List<Point>> series : seriesBySystem.entrySet()) {
             String color = COLORS.get(index++ % COLORS.size());
@@ -89,9 +88,47 @@ public final class WaitPlot {
                     .collect(Collectors.joining(" "));
             svg.append("<polyline fill=\"none\" stroke-width=\"2\" stroke=\"" + color + "\" points=\"" + points
                     + "\"/>\n");
-            appendText(svg, LEFT + WIDTH, TOP + 18 * index, "end", color, series.getKey());
+            double peakSeconds = series.getValue().stream()
+                    .mapToDouble(Point::waitSeconds)
+                    .max()
+                    .orElse(0);
+            String label = String.format(
+                    Locale.ROOT,
+                    "%s: at most %.1f s",
+                    series.getKey().replaceFirst("^streams", "Kafka Streams"),
+                    peakSeconds);
+            appendText(svg, LEFT + WIDTH, TOP + 18 * index, "end", color, label);
         }
         return svg.append("</svg>\n").toString();
+    }
+
+    private void appendAxes(StringBuilder svg, int maxSeconds) {
+        appendText(svg, LEFT, 22, "start", "black", title);
+        appendText(
+                svg,
+                LEFT + WIDTH / 2.0,
+                TOP + HEIGHT + 40,
+                "middle",
+                "black",
+                "Arrival of the input, in seconds after the fault");
+        svg.append("<g transform=\"rotate(-90)\">\n");
+        appendText(svg, -TOP - HEIGHT / 2.0, 20, "middle", "black", "Longest wait");
+        svg.append("</g>\n");
+        for (int seconds = 0; seconds <= maxSeconds; seconds += 1 + maxSeconds / 11) {
+            double y = toY(seconds, maxSeconds);
+            svg.append(String.format(Locale.ROOT, "<path d=\"M%d %.1fh%d\" stroke=\"#e6e6e6\"/>\n", LEFT, y, WIDTH));
+            appendText(svg, LEFT - 8, y + 4, "end", "black", seconds + " s");
+        }
+        for (int seconds = -SECONDS_BEFORE; seconds <= SECONDS_AFTER; seconds += 2) {
+            appendText(svg, toX(seconds), TOP + HEIGHT + 18, "middle", "black", String.valueOf(seconds));
+        }
+        svg.append(String.format(
+                Locale.ROOT,
+                "<path d=\"M%.1f %dv%d\" stroke=\"#777\" stroke-dasharray=\"4 4\"/>\n",
+                toX(0),
+                TOP,
+                HEIGHT));
+        appendText(svg, toX(0), TOP - 6, "middle", "#555", "fault");
     }
 
     private static double toX(double seconds) {

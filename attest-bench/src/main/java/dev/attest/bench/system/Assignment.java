@@ -8,7 +8,8 @@ import java.util.Optional;
  *
  * @param owners the worker name of each partition that is running
  * @param coordinator the name of the worker that places tasks, if the system reports one
+ * @param isRestoring whether the system reports a task that lacks its standby, or has a copy that is catching up
  */
-public record Assignment(Map<Integer, String> owners, Optional<String> coordinator) {
-    static final Assignment UNKNOWN = new Assignment(Map.of(), Optional.empty());
+public record Assignment(Map<Integer, String> owners, Optional<String> coordinator, boolean isRestoring) {
+    public static final Assignment UNKNOWN = new Assignment(Map.of(), Optional.empty(), false);
 }

@@ -1,16 +1,12 @@
 package dev.attest.bench.system;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -42,32 +38,21 @@ public record AttestSystem(String name, Path launcher, List<String> properties) 
     }
 
     @Override
-    public Assignment readAssignment(Job job, Admin admin) {
-        ProcessBuilder command = new ProcessBuilder(
+    public Optional<Path> findImporter() {
+        return Optional.of(launcher);
+    }
+
+    @Override
+    public AssignmentReader openAssignmentReader(Job job, Admin admin, Path logFile) {
+        return new AttestStatusReader(
+                List.of(
                         launcher.toString(),
                         "status",
                         "--json",
+                        "--watch",
                         "--bootstrap-server=" + job.bootstrapServers(),
-                        "--application-id=" + job.applicationId())
-                .redirectError(ProcessBuilder.Redirect.DISCARD);
-        try (var output = command.start().getInputStream()) {
-            JsonNode status = new ObjectMapper().readTree(output);
-            Map<Integer, String> owners = new TreeMap<>();
-            for (JsonNode task : status.path("tasks")) {
-                if (task.path("phase").asText().equals("RUNNING")) {
-                    owners.put(
-                            task.path("partition").asInt(), task.path("worker").asText());
-                }
-            }
-            Optional<String> coordinator = status.path("workers")
-                    .valueStream()
-                    .filter(worker -> worker.path("coordinator").asBoolean())
-                    .map(worker -> worker.path("name").asText())
-                    .findFirst();
-            return new Assignment(owners, coordinator);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+                        "--application-id=" + job.applicationId()),
+                logFile);
     }
 
     private Path writeConfigFile(WorkerSpec spec) {

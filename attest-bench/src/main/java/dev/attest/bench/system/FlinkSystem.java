@@ -1,5 +1,6 @@
 package dev.attest.bench.system;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 
@@ -31,7 +32,7 @@ record FlinkSystem(String name, List<String> properties) implements SystemUnderT
     }
 
     @Override
-    public Assignment readAssignment(Job job, Admin admin) {
-        return Assignment.UNKNOWN;
+    public AssignmentReader openAssignmentReader(Job job, Admin admin, Path logFile) {
+        return () -> Assignment.UNKNOWN;
     }
 }

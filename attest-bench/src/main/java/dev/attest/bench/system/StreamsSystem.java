@@ -2,6 +2,7 @@ package dev.attest.bench.system;
 
 import dev.attest.bench.peer.streams.StreamsPayments;
 import dev.attest.harness.cluster.ClusterAdmin;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +46,11 @@ record StreamsSystem(String name, List<String> properties) implements SystemUnde
     }
 
     @Override
-    public Assignment readAssignment(Job job, Admin admin) {
+    public AssignmentReader openAssignmentReader(Job job, Admin admin, Path logFile) {
+        return () -> readAssignment(job, admin);
+    }
+
+    private static Assignment readAssignment(Job job, Admin admin) {
         ConsumerGroupDescription group;
         try {
             group = ClusterAdmin.getResult(admin.describeConsumerGroups(List.of(job.applicationId()))
@@ -63,6 +68,6 @@ record StreamsSystem(String name, List<String> properties) implements SystemUnde
             String worker = member.groupInstanceId().orElseThrow().replaceFirst("-\\d+$", "");
             member.assignment().topicPartitions().forEach(partition -> owners.put(partition.partition(), worker));
         }
-        return new Assignment(owners, Optional.empty());
+        return new Assignment(owners, Optional.empty(), false);
     }
 }

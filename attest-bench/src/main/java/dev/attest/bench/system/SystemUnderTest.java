@@ -1,6 +1,8 @@
 package dev.attest.bench.system;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 
 /** An implementation of the payments job. */
@@ -19,5 +21,11 @@ public interface SystemUnderTest {
         return true;
     }
 
-    Assignment readAssignment(Job job, Admin admin);
+    /** Returns the script that runs {@code load --import}, if the system can import IDs. */
+    default Optional<Path> findImporter() {
+        return Optional.empty();
+    }
+
+    /** {@code logFile} is free for the reader's use. */
+    AssignmentReader openAssignmentReader(Job job, Admin admin, Path logFile);
 }

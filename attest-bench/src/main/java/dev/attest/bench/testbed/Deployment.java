@@ -1,11 +1,12 @@
 package dev.attest.bench.testbed;
 
-import dev.attest.bench.system.Assignment;
+import dev.attest.bench.system.AssignmentReader;
 import dev.attest.bench.system.Job;
 import dev.attest.bench.system.SystemUnderTest;
 import dev.attest.bench.system.WorkerSpec;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.PaymentSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,14 +95,28 @@ public final class Deployment implements AutoCloseable {
         workers.clear();
     }
 
-    /** Processes all input, and at least one window of it, with {@code workerCount} workers on all cores. */
-    public void fillState(ResultCheck check, int workerCount, int standbyCount) throws IOException {
-        input.extendTo(input.getLiveIdCount());
+    /** Sends SIGKILL to all workers. */
+    public void killWorkers() {
+        workers.values().forEach(ChildProcess::kill);
+        workers.clear();
+    }
+
+    /** Imports the IDs, if any. Then processes all input, and at least one window of it, with {@code workerCount} workers on all cores. */
+    public void fillState(ResultCheck check, int workerCount, int standbyCount) {
+        boolean needsImport = getImportedIdCount() > 0 && input.getTopic().sumEndOffsets() == 0;
         int threadCount =
                 Math.max(1, Math.min(job.partitionCount(), testbed.getAllCores().size() * 2 / 3) / workerCount);
         for (int index = 0; index < workerCount; index++) {
             startWorker(index, testbed.getAllCores(), threadCount, standbyCount, WorkerSpec.Traffic.BACKLOG);
         }
+        if (needsImport) {
+            new IdImport(testbed, job, system.findImporter().orElseThrow())
+                    .importIds(
+                            input.getWorkload(),
+                            getImportedIdCount(),
+                            () -> workers.values().forEach(ChildProcess::requireAlive));
+        }
+        input.extendTo(input.getLiveIdCount());
         waitForResults(check);
         stopWorkers();
         check.checkAndDeleteResults();
@@ -125,7 +140,7 @@ public final class Deployment implements AutoCloseable {
     }
 
     /** Makes later checks expect no results for the input so far. It still feeds their model. */
-    public void skipResults() throws IOException {
+    public void skipResults() {
         ResultCheck.writeOffsets(
                 directory.resolve(CHECKED_OFFSETS_FILE),
                 input.getTopic().listEndOffsets().entrySet().stream()
@@ -135,11 +150,18 @@ public final class Deployment implements AutoCloseable {
     }
 
     public ResultCheck startCheck() throws IOException {
-        return new ResultCheck(job, output, directory.resolve(CHECKED_OFFSETS_FILE));
+        PaymentSource source = new PaymentSource(input.getWorkload());
+        long importedCount = getImportedIdCount();
+        return new ResultCheck(
+                job,
+                output,
+                directory.resolve(CHECKED_OFFSETS_FILE),
+                (merchantId, paymentId) ->
+                        importedCount > 0 && source.containsPayment(importedCount, merchantId, paymentId));
     }
 
-    public Assignment readAssignment() {
-        return system.readAssignment(job, testbed.getCluster().getAdmin());
+    public AssignmentReader openAssignmentReader() {
+        return system.openAssignmentReader(job, testbed.getCluster().getAdmin(), directory.resolve("status.log"));
     }
 
     public List<Topic> listChangelogTopics() {
@@ -150,6 +172,10 @@ public final class Deployment implements AutoCloseable {
 
     @Override
     public void close() {
-        workers.values().forEach(ChildProcess::kill);
+        killWorkers();
+    }
+
+    public long getImportedIdCount() {
+        return system.findImporter().isPresent() ? input.getImportedIdCount() : 0;
     }
 }

@@ -1,6 +1,7 @@
 package dev.attest.bench.testbed;
 
 import dev.attest.harness.cluster.ChildProcess;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,15 +36,14 @@ public final class Host {
                 / 1e6;
     }
 
-    /** Returns the size of the files under {@code directory}. */
+    /** Returns the size of the files under {@code directory}, which a running worker may be changing. */
     public static long getDirectoryBytes(Path directory) {
-        try (Stream<Path> files = Files.walk(directory)) {
-            return files.filter(Files::isRegularFile)
-                    .mapToLong(file -> file.toFile().length())
-                    .sum();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        File[] children = directory.toFile().listFiles();
+        return children == null
+                ? directory.toFile().length()
+                : Stream.of(children)
+                        .mapToLong(child -> getDirectoryBytes(child.toPath()))
+                        .sum();
     }
 
     /** Writes back the files under {@code directory} and drops them from the page cache. */
@@ -66,6 +66,15 @@ public final class Host {
 
     public static void deleteDirectory(Path directory) {
         runCommand("rm", "-rf", "--", directory.toString());
+    }
+
+    /** Does nothing if {@code process} has ended meanwhile. */
+    static void sendSignal(ChildProcess process, String signal) {
+        runCommand("sh", "-c", "kill -" + signal + " " + process.getHandle().pid());
+    }
+
+    public static void moveDirectory(Path source, Path target) {
+        runCommand("mv", "-T", "--", source.toString(), target.toString());
     }
 
     static String readStatusField(long processId, String name) {

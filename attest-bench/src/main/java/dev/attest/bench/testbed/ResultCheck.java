@@ -6,12 +6,14 @@ import dev.attest.harness.check.CheckSettings;
 import dev.attest.harness.check.Checker;
 import dev.attest.harness.check.WaitRecorder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -26,7 +28,7 @@ public final class ResultCheck implements AutoCloseable {
     private final Path offsetsFile;
     private final Checker checker;
 
-    ResultCheck(Job job, Topic output, Path offsetsFile) throws IOException {
+    ResultCheck(Job job, Topic output, Path offsetsFile, BiPredicate<String, String> isImported) throws IOException {
         this.output = output;
         this.offsetsFile = offsetsFile;
         Map<Integer, Long> firstOffsets = new HashMap<>();
@@ -36,6 +38,7 @@ public final class ResultCheck implements AutoCloseable {
         }
         checker = Checker.start(new CheckSettings(job.bootstrapServers(), job.inputTopic(), output.name())
                 .setWindow(Job.WINDOW)
+                .setPreloadedIds(isImported)
                 .setReaderCount(READER_COUNT)
                 .setFirstOffsets(firstOffsets));
     }
@@ -51,7 +54,7 @@ public final class ResultCheck implements AutoCloseable {
     }
 
     /** Checks the results that are committed now, throws if any is wrong, and deletes them. */
-    public CheckReport checkAndDeleteResults() throws IOException {
+    public CheckReport checkAndDeleteResults() {
         Map<TopicPartition, Long> ends = output.listEndOffsets();
         CheckReport report = requireValid(checker.checkVisibleResults(IDLE_TIMEOUT));
         writeOffsets(offsetsFile, checker.getCheckedOffsets().values());
@@ -61,8 +64,20 @@ public final class ResultCheck implements AutoCloseable {
     }
 
     /** Records the input offset of each partition, in order, from which a later check continues. */
-    static void writeOffsets(Path offsetsFile, Collection<Long> offsets) throws IOException {
-        Files.write(offsetsFile, offsets.stream().map(String::valueOf).toList());
+    static void writeOffsets(Path offsetsFile, Collection<Long> offsets) {
+        try {
+            Files.write(offsetsFile, offsets.stream().map(String::valueOf).toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Deletes the records of {@code input} whose results are checked. No later check can build its model then. */
+    public void deleteCheckedInput(Topic input) {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        checker.getCheckedOffsets()
+                .forEach((index, offset) -> offsets.put(new TopicPartition(input.name(), index), offset));
+        input.deleteRecordsBefore(offsets);
     }
 
     @Override

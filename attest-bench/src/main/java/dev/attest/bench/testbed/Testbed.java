@@ -27,6 +27,9 @@ public final class Testbed implements AutoCloseable {
             throw new IllegalArgumentException(
                     "--live-ids is " + options.liveIdCount + "; expected at least " + MIN_LIVE_ID_COUNT);
         }
+        if (options.importedIdCount < 0) {
+            throw new IllegalArgumentException("--imported-ids is " + options.importedIdCount + "; expected 0 or more");
+        }
         isTemporary = options.directory == null;
         directory = Files.createDirectories(
                         options.directory == null ? Files.createTempDirectory("attest-bench") : options.directory)

@@ -18,6 +18,16 @@ public final class TestbedOptions {
     public long liveIdCount;
 
     @Option(
+            names = "--imported-ids",
+            paramLabel = "N",
+            description =
+                    "IDs that attest imports before --live-ids, which is much faster. Its event time is then the clock, so no ID expires. The peers have no import and keep the smaller state (default: 0).")
+    public long importedIdCount;
+
+    @Option(names = "--table", paramLabel = "FILE", description = "Receives the table, again after each measurement.")
+    public @Nullable Path tableFile;
+
+    @Option(
             names = "--directory",
             description =
                     "Keeps the filled state and the logs, for reuse by a later run (default: a temporary directory).")

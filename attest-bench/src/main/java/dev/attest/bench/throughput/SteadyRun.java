@@ -36,7 +36,7 @@ record SteadyRun(ThroughputScenario scenario, ThroughputOptions options, Deploym
         if (scenario.mode() == ThroughputScenario.Mode.HOT_MERCHANT) {
             loads.add(input.startLoad(HOT_WORKLOAD.withSeed(input.getTopic().sumEndOffsets()), HOT_RATE));
         }
-        Host.sleep(Duration.ofSeconds(options.warmUpSeconds));
+        warmUp(worker, report);
         long startMs = System.currentTimeMillis();
         double startCpuSeconds = Host.getCpuSeconds(worker);
         Map<TopicPartition, Long> startOffsets = deployment.getOutput().listEndOffsets();
@@ -65,5 +65,20 @@ record SteadyRun(ThroughputScenario scenario, ThroughputOptions options, Deploym
                     .toList();
             report.addValue(scenario.name(), system, "longest wait outside the slowest partition, ms", maxima.get(1));
         }
+    }
+
+    /** A warm-up of a minute or more also shows what the JIT compiler costs. */
+    private void warmUp(ChildProcess worker, Report report) {
+        int firstSeconds = Math.min(60, options.warmUpSeconds);
+        double startCpuSeconds = Host.getCpuSeconds(worker);
+        Host.sleep(Duration.ofSeconds(firstSeconds));
+        if (firstSeconds == 60) {
+            report.addValue(
+                    scenario.name(),
+                    deployment.getSystem().name(),
+                    "cores used in the first minute",
+                    (Host.getCpuSeconds(worker) - startCpuSeconds) / firstSeconds);
+        }
+        Host.sleep(Duration.ofSeconds(options.warmUpSeconds - firstSeconds));
     }
 }

@@ -42,11 +42,12 @@ public final class ThroughputCommand implements Callable<Integer> {
                     "steady, backlog, backlog-4-cores, uncached, hot-merchant, retry-storm, prefixed-ids, long-ids, 1-partition, 2048-partitions, 1m-merchants, large-totals (default: ${DEFAULT-VALUE}).")
     private List<String> scenarioNames = List.of();
 
-    private final Report report = new Report();
+    private Report report = new Report(null);
 
     @Override
     public Integer call() throws IOException {
         List<SystemUnderTest> systems = testbedOptions.systems.createSystems();
+        report = new Report(testbedOptions.tableFile);
         List<ThroughputScenario> scenarios =
                 scenarioNames.stream().map(ThroughputScenario::parse).toList();
         int coreCount =
@@ -70,7 +71,8 @@ public final class ThroughputCommand implements Callable<Integer> {
                 scenario.inputName(),
                 scenario.workload(),
                 scenario.partitionCount(),
-                testbedOptions.liveIdCount);
+                testbedOptions.liveIdCount,
+                testbedOptions.importedIdCount);
         List<Deployment> deployments = new ArrayList<>();
         for (SystemUnderTest system : systems) {
             Deployment deployment = new Deployment(testbed, system, input);
@@ -86,7 +88,7 @@ public final class ThroughputCommand implements Callable<Integer> {
         for (int run = 0; run < options.runCount; run++) {
             deployments.forEach(deployment -> new BacklogRun(scenario, options, deployment, cores).run(report));
         }
-        for (Deployment deployment : deployments) {
+        for (Deployment deployment : options.isCheckDeferred ? List.<Deployment>of() : deployments) {
             try (ResultCheck check = deployment.startCheck()) {
                 check.checkAndDeleteResults();
             }
@@ -114,7 +116,7 @@ public final class ThroughputCommand implements Callable<Integer> {
         try (ResultCheck check = deployment.startCheck()) {
             deployment.fillState(check, 1, 0);
             if (deployment.getInput().getTopic().sumEndOffsets() == testbedOptions.liveIdCount) {
-                double idCount = (double) check.checkAllInputs().acceptedCount();
+                double idCount = (double) check.checkAllInputs().acceptedCount() + deployment.getImportedIdCount();
                 String row = scenario.inputName() + " state";
                 String system = deployment.getSystem().name();
                 long changelogBytes = deployment.listChangelogTopics().stream()

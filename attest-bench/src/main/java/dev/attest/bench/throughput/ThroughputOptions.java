@@ -28,4 +28,10 @@ final class ThroughputOptions {
             description =
                     "Events that await a run on one core; twice as many on four. A run that drains them sooner is shortened (default: ${DEFAULT-VALUE}).")
     long backlogCount;
+
+    @Option(
+            names = "--defer-check",
+            description =
+                    "Leaves the results of backlogs to a later run on the same --directory, such as one with --runs 0. The check needs more memory than the state has on disk.")
+    boolean isCheckDeferred;
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ReportTest {
     @Test
     void showsMedianRangeAndMissingCells() {
-        Report report = new Report();
+        Report report = new Report(null);
         List.of(9.0, 1.0, 2.0, 3.0).forEach(value -> report.addValue("kill", "attest", "stall, s", value));
         report.addValue("backlog", "streams", "events/s", 41_234.5);
         assertThat(report.formatTable()).isEqualTo("""
@@ -29,6 +29,6 @@ class ReportTest {
                 60_000);
         assertThat(plot.formatCsv())
                 .isEqualTo("system,seconds_after_fault,longest_wait_seconds\nattest,-0.100,1.250\n");
-        assertThat(plot.formatSvg()).contains("a &lt; b", "points=\"176.0,147.5\"");
+        assertThat(plot.formatSvg()).contains("a &lt; b", "points=\"139.5,147.5\"");
     }
 }

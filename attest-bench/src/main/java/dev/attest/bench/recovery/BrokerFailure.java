@@ -1,0 +1,52 @@
+package dev.attest.bench.recovery;
+
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartitionInfo;
+
+/** Kills and restores the brokers of {@code cluster}. */
+record BrokerFailure(LocalCluster cluster) {
+    /** Returns once every partition of {@code topic} has another leader. */
+    void killBroker(int brokerId, String topic) {
+        cluster.getBrokers().get(brokerId).kill();
+        ClusterAdmin.waitUntil(
+                "new leaders",
+                () -> matchPartitions(
+                        List.of(topic),
+                        partition ->
+                                partition.leader() != null && partition.leader().id() != brokerId));
+    }
+
+    /** Starts the dead brokers, and gives them back their partitions. */
+    void restoreBrokers() {
+        cluster.getBrokers().stream().filter(broker -> !broker.isAlive()).forEach(ChildProcess::start);
+        cluster.waitForBrokers();
+        ClusterAdmin.waitUntil(
+                "complete replicas",
+                () -> matchPartitions(
+                        ClusterAdmin.getResult(cluster.getAdmin()
+                                .listTopics(new ListTopicsOptions().listInternal(true))
+                                .names()),
+                        partition ->
+                                partition.isr().size() == partition.replicas().size()));
+        ClusterAdmin.getResult(
+                cluster.getAdmin().electLeaders(ElectionType.PREFERRED, null).partitions());
+    }
+
+    private boolean matchPartitions(Collection<String> topics, Predicate<TopicPartitionInfo> condition) {
+        return ClusterAdmin.getResult(cluster.getAdmin()
+                        .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(500))
+                        .allTopicNames())
+                .values()
+                .stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .allMatch(condition);
+    }
+}

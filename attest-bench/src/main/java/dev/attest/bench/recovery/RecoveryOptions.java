@@ -1,0 +1,45 @@
+package dev.attest.bench.recovery;
+
+import picocli.CommandLine.Option;
+
+/** The size of the workers and the length of the series in the recovery benchmark. */
+final class RecoveryOptions {
+    @Option(
+            names = "--injections",
+            defaultValue = "3",
+            description = "Of each fault, at each rate (default: ${DEFAULT-VALUE}).")
+    int injectionCount;
+
+    @Option(
+            names = "--complete-rebuilds",
+            paramLabel = "N",
+            description =
+                    "Only the last N injections of destroy wait for the whole rebuild. The others observe its start, and then put the old disk back (default: all).")
+    int completeRebuildCount = Integer.MAX_VALUE;
+
+    @Option(names = "--cores-per-worker", defaultValue = "2", description = "Default: ${DEFAULT-VALUE}.")
+    int coresPerWorker;
+
+    @Option(
+            names = "--threads",
+            defaultValue = "1",
+            description = "Processing threads per worker (default: ${DEFAULT-VALUE}).")
+    int threadCount;
+
+    @Option(
+            names = "--warm-up-seconds",
+            defaultValue = "10",
+            description = "Load before the first fault (default: ${DEFAULT-VALUE}).")
+    int warmUpSeconds;
+
+    @Option(
+            names = "--soak-seconds",
+            defaultValue = "60",
+            description = "The length of the soak (default: ${DEFAULT-VALUE}).")
+    int soakSeconds;
+
+    @Option(
+            names = "--discard-input",
+            description = "Deletes checked input to save space. A later run cannot reuse the directory.")
+    boolean isInputDiscarded;
+}
