@@ -7,6 +7,7 @@ import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.WorkerSettings;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ public final class Committer implements AutoCloseable {
     private final Set<Participant> staged = new LinkedHashSet<>();
     private @Nullable Session session;
     private @Nullable Transaction transaction;
+    private @Nullable CompletableFuture<?> preparation;
     private long nextSessionMs = Long.MIN_VALUE;
     private long nextCommitMs = Long.MIN_VALUE;
     private long stagedBytes;
@@ -109,9 +111,10 @@ public final class Committer implements AutoCloseable {
             }
             return false;
         }
-        if (!isFull() && !scheduling.hasReached(nextCommitMs)) {
+        if (!isFull() && !isCommitDue(current)) {
             return false;
         }
+        preparation = null;
         transaction = Transaction.start(staged, current, scheduling);
         staged.clear();
         stagedBytes = 0;
@@ -122,11 +125,26 @@ public final class Committer implements AutoCloseable {
         return true;
     }
 
+    /** When Kafka is slow, input that arrives during the wait for it still joins, for at most one more interval. */
+    private boolean isCommitDue(Session current) {
+        if (!scheduling.hasReached(nextCommitMs)) {
+            return false;
+        }
+        if (preparation == null) {
+            preparation = current.prepareCommit();
+            if (!preparation.isDone()) {
+                var unused = scheduling.watch(preparation);
+            }
+        }
+        return preparation.isDone() || scheduling.hasReached(nextCommitMs + settings.commitIntervalMs());
+    }
+
     private void discardSession(Session ended, String reason) {
         LOGGER.warn("Session {} ended; its tasks are verified again: {}", ended.getId(), reason);
         listener.onSessionEnd(ended.getId(), reason);
         session = null;
         transaction = null;
+        preparation = null;
         staged.clear();
         stagedBytes = 0;
         lastFailureMs = scheduling.getNowMs();

@@ -53,6 +53,11 @@ public final class Session {
         return endReason;
     }
 
+    /** See {@link TransactionWriter#prepareCommit}. Requires a ready session. */
+    CompletableFuture<?> prepareCommit() {
+        return writer.join().prepareCommit();
+    }
+
     /** Commits one transaction on a ready session. After a failure the caller ends the session. */
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {

@@ -7,6 +7,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 /** The transactional producer of one session. */
 public interface TransactionWriter extends AutoCloseable {
     /**
+     * Completes, in any way and without a time limit, when a commit would no longer wait for its predecessor's markers.
+     * Optional: a caller that waits for it can put newer records into the transaction.
+     */
+    CompletableFuture<?> prepareCommit();
+
+    /**
      * Commits one transaction, which has at least one changelog record. At most one call is in flight. Timeouts of the
      * commit request are retried without limit. After a failure the outcome is unknown and the writer is unusable.
      *

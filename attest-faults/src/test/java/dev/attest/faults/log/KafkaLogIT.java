@@ -1,19 +1,25 @@
 package dev.attest.faults.log;
 
+import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
+import dev.attest.log.TransactionWriter;
 import dev.attest.store.InputPosition;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,6 +66,38 @@ class KafkaLogIT extends LogContract {
             });
             assertThat(offsets)
                     .isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+        }
+    }
+
+    @Test
+    void transactionThatBeganEarlyEndsWhenIdleAndCanBeFenced() {
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
+            Log log = fixture.openLog();
+            UUID sessionId = UUID.randomUUID();
+            TransactionWriter writer = fixture.waitFor(log.openWriter(sessionId));
+            Supplier<TransactionState> state = () -> {
+                String transactionalId = fixture.topics.getTransactionalId(sessionId);
+                return getResult(cluster.getAdmin()
+                                .describeTransactions(List.of(transactionalId))
+                                .description(transactionalId))
+                        .state();
+            };
+            List<String> expected = new ArrayList<>();
+            BooleanSupplier commitAndBegin = () -> {
+                expected.add("value-" + expected.size());
+                fixture.waitFor(fixture.commit(writer, expected.get(expected.size() - 1)));
+                fixture.waitFor(writer.prepareCommit());
+                return state.get() == TransactionState.ONGOING;
+            };
+            fixture.waitUntil(commitAndBegin);
+            fixture.waitUntil(() -> state.get() == TransactionState.COMPLETE_COMMIT);
+
+            fixture.waitUntil(commitAndBegin);
+            fixture.waitFor(log.fence(sessionId));
+            assertThatThrownBy(() -> fixture.waitFor(fixture.commit(writer, "fenced")))
+                    .hasMessageContaining("Cannot commit");
+            assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).isEqualTo(expected);
+            assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).isEqualTo(expected);
         }
     }
 

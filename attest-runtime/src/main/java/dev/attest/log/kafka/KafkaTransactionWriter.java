@@ -3,13 +3,18 @@ package dev.attest.log.kafka;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -17,23 +22,36 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the blocking calls of a session's producer on one thread. */
+/**
+ * Runs the blocking calls of a session's producer on one thread. While transactions follow each other closely and on
+ * the same partitions, it begins the next one in the idle time between them ({@code journal/transaction-writer.md}).
+ */
 final class KafkaTransactionWriter implements TransactionWriter, Client {
-    private final ExecutorService executor = Futures.createExecutor("commit");
+    /** A transaction that began early and still has no records after this time is committed empty. */
+    private static final long MAX_IDLE_MS = 1_000;
+
+    private final ScheduledThreadPoolExecutor executor =
+            new ScheduledThreadPoolExecutor(1, task -> Futures.createThread("commit", task));
     private final Supplier<@Nullable MarkerGuard> guardSource;
     private final Consumer<Client> onClose;
-
-    // Only the executor's thread uses the next three fields.
-    private @Nullable TransactionalProducer producer;
-
-    private Map<TopicPartition, Long> previousOffsets = Map.of();
-    private long transactionCount;
+    private volatile boolean isBeginPending;
+    private volatile @Nullable Throwable failure;
     private volatile @Nullable Thread thread;
+
+    // Only the executor's thread uses the remaining fields.
+    private @Nullable TransactionalProducer producer;
+    private @Nullable Future<?> timer;
+    private Map<TopicPartition, Long> previousOffsets = Map.of();
+    private boolean hasConfirmedMarkers;
+    private long previousEndNanos;
+    private long transactionCount;
 
     /** {@code guardSource} returns null while no broker skips markers. */
     KafkaTransactionWriter(Supplier<@Nullable MarkerGuard> guardSource, Consumer<Client> onClose) {
         this.guardSource = guardSource;
         this.onClose = onClose;
+        executor.setRemoveOnCancelPolicy(true);
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
     CompletableFuture<TransactionWriter> initialize(Supplier<TransactionalProducer> factory, List<String> topics) {
@@ -45,24 +63,15 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     }
 
     @Override
+    public CompletableFuture<?> prepareCommit() {
+        return isBeginPending ? submit(this::beginEarly) : CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
         return Futures.translateFailure(
-                "commit a transaction",
-                () -> submit(() -> {
-                    MarkerGuard guard = guardSource.get();
-                    if (guard != null) {
-                        guard.waitForMarkers(previousOffsets);
-                        if (transactionCount >= MarkerGuard.MAX_TRANSACTIONS_PER_SESSION) {
-                            throw new KafkaException("the session has used up its producer epochs, which is routine");
-                        }
-                    }
-                    TransactionalProducer.Offsets offsets =
-                            Objects.requireNonNull(producer).commit(outputs, changelogRecords);
-                    previousOffsets = offsets.partitionOffsets();
-                    transactionCount++;
-                    return offsets.changelogOffsets();
-                }));
+                "commit a transaction", () -> submit(() -> commitRecords(outputs, changelogRecords)));
     }
 
     @Override
@@ -78,23 +87,91 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         }
     }
 
-    private <T> CompletableFuture<T> submit(Callable<T> call) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    thread = Thread.currentThread();
-                    try {
-                        if (executor.isShutdown()) {
-                            throw new IllegalStateException("the writer is closed");
-                        }
-                        return call.call();
-                    } catch (Exception | Error e) {
-                        close();
-                        throw new CompletionException(e);
-                    } finally {
-                        thread = null;
-                    }
-                },
-                executor);
+    private long[] commitRecords(
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
+            throws ExecutionException, InterruptedException {
+        isBeginPending = false;
+        long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - previousEndNanos);
+        waitForPreviousTransaction();
+        TransactionalProducer.Offsets offsets = Objects.requireNonNull(producer).commit(outputs, changelogRecords);
+        Set<TopicPartition> newPartitions =
+                new HashSet<>(offsets.partitionOffsets().keySet());
+        newPartitions.removeAll(previousOffsets.keySet());
+        previousOffsets = offsets.partitionOffsets();
+        hasConfirmedMarkers = false;
+        previousEndNanos = System.nanoTime();
+        transactionCount++;
+        // Each partition that is added in vain costs a marker.
+        if (idleMs < getMaxIdleMs() && 4 * newPartitions.size() < previousOffsets.size()) {
+            isBeginPending = true;
+            // Until its markers are written, the coordinator would refuse.
+            startTimer(idleMs / 2, this::beginEarly);
+        }
+        return offsets.changelogOffsets();
+    }
+
+    private @Nullable Void beginEarly() throws ExecutionException, InterruptedException {
+        if (isBeginPending) {
+            waitForPreviousTransaction();
+            if (Objects.requireNonNull(producer).begin(previousOffsets.keySet())) {
+                startTimer(getMaxIdleMs(), () -> commitRecords(List.of(), List.of()));
+            }
+            isBeginPending = false;
+        }
+        return null;
+    }
+
+    /** Precedes every request of a transaction. */
+    private void waitForPreviousTransaction() throws ExecutionException, InterruptedException {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        MarkerGuard guard = guardSource.get();
+        if (guard != null && !hasConfirmedMarkers) {
+            guard.waitForMarkers(previousOffsets);
+            hasConfirmedMarkers = true;
+            if (transactionCount >= MarkerGuard.MAX_TRANSACTIONS_PER_SESSION) {
+                throw new KafkaException("the session has used up its producer epochs, which is routine");
+            }
+        }
+    }
+
+    private long getMaxIdleMs() {
+        return Math.min(MAX_IDLE_MS, Objects.requireNonNull(producer).getTransactionTimeoutMs() / 4);
+    }
+
+    private synchronized void startTimer(long delayMs, Callable<?> call) {
+        if (!executor.isShutdown()) {
+            timer = executor.schedule(() -> execute(call), delayMs, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private synchronized <T> CompletableFuture<T> submit(Callable<T> call) {
+        return executor.isShutdown()
+                ? CompletableFuture.failedFuture(getCloseCause())
+                : CompletableFuture.supplyAsync(() -> execute(call), executor);
+    }
+
+    private <T> T execute(Callable<T> call) {
+        thread = Thread.currentThread();
+        if (executor.isShutdown()) {
+            thread = null;
+            throw new CompletionException(getCloseCause());
+        }
+        try {
+            return call.call();
+        } catch (Exception | Error e) {
+            failure = e;
+            close();
+            throw new CompletionException(e);
+        } finally {
+            thread = null;
+        }
+    }
+
+    /** A timer's call has no caller, so the next commit reports its failure. */
+    private Throwable getCloseCause() {
+        return Objects.requireNonNullElseGet(failure, () -> new IllegalStateException("the writer is closed"));
     }
 
     private void closeProducer() {

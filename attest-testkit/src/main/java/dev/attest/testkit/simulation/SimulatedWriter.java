@@ -41,6 +41,14 @@ final class SimulatedWriter implements TransactionWriter {
         closeActions.add(closeAction);
     }
 
+    /** Sometimes takes a round trip to the coordinator, which faults can delay without limit. */
+    @Override
+    public CompletableFuture<?> prepareCommit() {
+        return cluster.getScheduler().drawChance(0.2)
+                ? connection.call(id.getRoute(), SimulatedConnection.NO_TIMEOUT, () -> true)
+                : CompletableFuture.completedFuture(null);
+    }
+
     @Override
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {

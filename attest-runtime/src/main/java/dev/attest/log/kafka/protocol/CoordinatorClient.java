@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -52,6 +54,14 @@ final class CoordinatorClient {
         return new ProducerEpoch(response.producerId(), response.producerEpoch());
     }
 
+    /** Adds {@code partitions} to the transaction, once its predecessor is complete. Repeating it has no effect. */
+    void addPartitions(ProducerEpoch transaction, List<TopicPartition> partitions) throws InterruptedException {
+        call(
+                AddPartitionsToTxnRequest.Builder.forClient(
+                        transactionalId, transaction.producerId(), transaction.epoch(), partitions),
+                config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG));
+    }
+
     /**
      * Commits, without a time limit, and returns the epoch of the next transaction. The coordinator recognises a
      * repeated request by its epoch.
@@ -79,18 +89,25 @@ final class CoordinatorClient {
                 Node target = coordinator != null ? coordinator : findCoordinator();
                 coordinator = target;
                 AbstractResponse response = connections.call(() -> target, request);
-                response.errorCounts().keySet().forEach(Errors::maybeThrow);
+                for (Errors error : response.errorCounts().keySet()) {
+                    // Another partition of the request has the cause.
+                    if (error != Errors.OPERATION_NOT_ATTEMPTED) {
+                        error.maybeThrow();
+                    }
+                }
                 return response;
             } catch (IOException | RetriableException e) {
                 if (BrokerConnections.getNowMs() - startMs > timeoutMs) {
                     throw new TimeoutException(
                             "no answer from the coordinator of " + transactionalId + " within " + timeoutMs + " ms", e);
                 }
-                if (!(e instanceof ConcurrentTransactionsException)) {
+                if (e instanceof ConcurrentTransactionsException) {
+                    retries.backOffSlowly();
+                } else {
                     coordinator = null;
+                    retries.backOff();
                 }
             }
-            retries.backOff();
             for (long delayMs = retries.getRemainingMs(); delayMs > 0; delayMs = retries.getRemainingMs()) {
                 connections.poll(delayMs);
             }

@@ -3,7 +3,7 @@ package dev.attest.log.kafka.protocol;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.ProducerConfig;
 
-/** A delay that doubles from {@code retry.backoff.ms} to {@code retry.backoff.max.ms}. */
+/** A delay that grows from {@code retry.backoff.ms} to {@code retry.backoff.max.ms}. */
 final class RetryTimer {
     private final long initialDelayMs;
     private final long maxDelayMs;
@@ -21,7 +21,16 @@ final class RetryTimer {
     }
 
     void backOff() {
-        delayMs = Math.min(maxDelayMs, Math.max(initialDelayMs, 2 * delayMs));
+        startDelay(2 * delayMs);
+    }
+
+    /** For a routine wait, whose end a doubled delay would overshoot by up to its whole length. */
+    void backOffSlowly() {
+        startDelay(delayMs + 1 + delayMs / 8);
+    }
+
+    private void startDelay(long requestedMs) {
+        delayMs = Math.min(maxDelayMs, Math.max(initialDelayMs, requestedMs));
         deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
     }
 

@@ -1,11 +1,14 @@
 package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.PackedRecords;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -34,6 +37,7 @@ public final class TransactionalProducer implements AutoCloseable {
     private final BrokerConnections connections;
     private final CoordinatorClient coordinator;
     private final BatchSender sender;
+    private final Set<TopicPartition> addedPartitions = new HashSet<>();
     private @Nullable ProducerEpoch epoch;
 
     /** {@code batchLimits} returns the {@code max.message.bytes} of a topic. */
@@ -56,16 +60,33 @@ public final class TransactionalProducer implements AutoCloseable {
         epoch = coordinator.initialize();
     }
 
-    /** Blocks until the transaction, which has at least one record, is committed. Each record names its partition. */
+    /** Returns the time after which the coordinator aborts a transaction. */
+    public int getTransactionTimeoutMs() {
+        return config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+    }
+
+    /** Begins the next transaction on {@code partitions}, for {@link #commit} to end. Returns false if none has a leader. */
+    public boolean begin(Set<TopicPartition> partitions) throws InterruptedException {
+        ProducerEpoch current = takeEpoch();
+        addPartitions(current, partitions);
+        epoch = current;
+        return !addedPartitions.isEmpty();
+    }
+
+    /**
+     * Blocks until the transaction is committed. It has begun or has at least one record. Each record names its
+     * partition.
+     */
     public Offsets commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
             throws InterruptedException {
-        ProducerEpoch current = Objects.requireNonNull(epoch, "the producer is not initialized, or has failed");
-        epoch = null;
+        ProducerEpoch current = takeEpoch();
         Map<TopicPartition, PartitionWrite> writes =
                 encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords)), current);
+        addPartitions(current, writes.keySet());
         sender.sendAll(writes.values());
         epoch = coordinator.commit(current);
+        addedPartitions.clear();
         return new Offsets(
                 findLastOffsets(changelogRecords, writes),
                 writes.values().stream()
@@ -75,6 +96,29 @@ public final class TransactionalProducer implements AutoCloseable {
     @Override
     public void close() {
         connections.close();
+    }
+
+    private ProducerEpoch takeEpoch() {
+        ProducerEpoch current = Objects.requireNonNull(epoch, "the producer is not initialized, or has failed");
+        epoch = null;
+        return current;
+    }
+
+    /**
+     * A leader would add its partitions itself, but the coordinator replicates one addition at a time, so a transaction
+     * would wait for as many replications as it has leaders. Only partitions whose leader is unknown are left to that.
+     */
+    private void addPartitions(ProducerEpoch transaction, Set<TopicPartition> partitions) throws InterruptedException {
+        List<TopicPartition> missing = new ArrayList<>();
+        for (TopicPartition partition : partitions) {
+            if (!addedPartitions.contains(partition) && connections.findLeader(partition) != null) {
+                missing.add(partition);
+            }
+        }
+        if (!missing.isEmpty()) {
+            coordinator.addPartitions(transaction, missing);
+            addedPartitions.addAll(missing);
+        }
     }
 
     private Map<TopicPartition, PartitionWrite> encodeWrites(PackedRecords records, ProducerEpoch transaction) {
