@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * The settings of each Kafka client: our defaults, then the user's overrides, then what correctness requires. {@code
@@ -46,31 +49,19 @@ final class ClientSettings {
                 Map.of());
     }
 
-    /**
-     * A consumer has one fetch in flight per broker, so {@code fetch.max.wait.ms} also bounds the wait of a new cursor.
-     * Input is fetched on that period rather than per record: the commit interval hides the delay.
-     */
-    Map<String, Object> createConsumerSettings(LogReader.Purpose purpose) {
-        int maxWaitMs = switch (purpose) {
-            case INPUT -> 25;
-            case CHANGELOG -> 50;
-            case CONTROL -> 300;
-        };
+    /** Input is fetched on a period rather than per record: the commit interval hides the delay. */
+    AbstractConfig createConsumerConfig(LogReader.Purpose purpose) {
         Map<String, Object> required = new HashMap<>(Map.of(
-                "isolation.level", "read_committed",
-                "auto.offset.reset", "none",
-                "enable.auto.commit", false,
-                "allow.auto.create.topics", false,
-                "group.protocol", "classic"));
-        Map<String, Object> defaults = new HashMap<>(Map.of(
-                "max.poll.records", 2_048,
-                "fetch.max.bytes", 2 << 20,
-                "receive.buffer.bytes", -1));
+                "key.deserializer", ByteArrayDeserializer.class, "value.deserializer", ByteArrayDeserializer.class));
+        Map<String, Object> defaults = new HashMap<>(Map.of("fetch.max.bytes", 2 << 20, "receive.buffer.bytes", -1));
         // Fetch tuning that is meant for input must not delay barriers, claims or heartbeats.
-        boolean isInput = purpose == LogReader.Purpose.INPUT;
-        (isInput ? defaults : required)
-                .putAll(Map.of("fetch.max.wait.ms", maxWaitMs, "fetch.min.bytes", isInput ? 64 << 10 : 1));
-        return merge(KafkaScope.CONSUMER, purpose.name().toLowerCase(Locale.ROOT), defaults, required);
+        if (purpose == LogReader.Purpose.INPUT) {
+            defaults.putAll(Map.of("fetch.max.wait.ms", 25, "fetch.min.bytes", 64 << 10));
+        } else {
+            required.put("fetch.max.wait.ms", 0);
+        }
+        return new ConsumerConfig(
+                merge(KafkaScope.CONSUMER, purpose.name().toLowerCase(Locale.ROOT), defaults, required));
     }
 
     /**

@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
-import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.RequestCompletionHandler;
@@ -20,15 +18,19 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
-import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 
-/** Connections with one request in flight each, and the leaders of the topics in use. One thread calls it. */
+/**
+ * Connections with one request in flight each, and the leaders of the topics in use. A request to a silent broker fails
+ * as soon as that broker leaves the cluster's broker list. One thread calls it, except for {@link #wakeUp}.
+ */
 public final class BrokerConnections implements AutoCloseable {
     /** For a caller that can then select another broker, or whose next call continues the handshake. */
     public static final long CONNECT_TIMEOUT_MS = 500;
@@ -36,19 +38,37 @@ public final class BrokerConnections implements AutoCloseable {
     /** Covers TLS and SASL handshakes with a bootstrap server and then with the broker, on a slow network. */
     public static final long MAX_CONNECT_TIMEOUT_MS = 8_000;
 
+    /** After this time without a connection or an expected response, the broker may have failed. */
+    private static final long SILENCE_TIMEOUT_MS = 500;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private static final class Connection {
+        final int brokerId;
+        long connectDeadlineMs = NEVER;
+        long responseDeadlineMs = NEVER;
+
+        Connection(int brokerId) {
+            this.brokerId = brokerId;
+        }
+    }
+
     private final Map<String, Uuid> topicIds = new HashMap<>();
     private final Set<String> topics = new HashSet<>();
-    private final Metrics metrics = new Metrics();
+    private final Map<String, Connection> connections = new HashMap<>();
     private final Metadata metadata;
+    private final MetadataRefresher refresher;
+    private final Selector selector;
     private final NetworkClient client;
     private final int requestTimeoutMs;
     private final long connectTimeoutMs;
+    /** When a connection that the caller waits for needs attention. */
+    private long connectDelayMs = NEVER;
 
     /** {@code config} is that of any Kafka client. A call waits up to {@code connectTimeoutMs} for its connection. */
     public BrokerConnections(AbstractConfig config, long connectTimeoutMs) {
         this.connectTimeoutMs = connectTimeoutMs;
         LogContext logContext = new LogContext("[" + config.getString("client.id") + "] ");
-        List<String> servers = config.getList("bootstrap.servers");
         requestTimeoutMs = config.getInt("request.timeout.ms");
         metadata =
                 new Metadata(
@@ -62,19 +82,18 @@ public final class BrokerConnections implements AutoCloseable {
                         return new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
                     }
                 };
-        ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
-        client = ClientUtils.createNetworkClient(
-                config,
-                servers,
-                metrics,
-                "attest",
-                logContext,
-                new ApiVersions(),
-                Time.SYSTEM,
-                /* maxInFlightRequestsPerConnection= */ 1,
-                metadata,
-                /* throttleTimeSensor= */ null,
-                /* clientTelemetrySender= */ null);
+        refresher = new MetadataRefresher(metadata, config);
+        selector = NetworkClients.createSelector(config, logContext);
+        client = NetworkClients.createClient(config, selector, refresher, logContext);
+    }
+
+    /**
+     * Returns {@code broker} under the ID of its further connection number {@code index}, from 1. A broker handles the
+     * requests of one connection in turn.
+     */
+    public static Node getConnection(Node broker, int index) {
+        // The network client parses a connection ID as the broker ID.
+        return new Node(broker.id(), broker.host(), broker.port(), null, false, "0".repeat(index) + broker.id()) {};
     }
 
     /** Blocks for the response of broker {@code brokerId}. After an exception it may have handled the request. */
@@ -83,17 +102,17 @@ public final class BrokerConnections implements AutoCloseable {
         return call(() -> metadata.fetch().nodeById(brokerId), request);
     }
 
-    /** Blocks for the response of the first broker from {@code selector} that has a connection. */
-    AbstractResponse call(Supplier<@Nullable Node> selector, AbstractRequest.Builder<?> request)
+    /** Blocks for the response of the first broker from {@code source} that has a connection. */
+    AbstractResponse call(Supplier<@Nullable Node> source, AbstractRequest.Builder<?> request)
             throws IOException, InterruptedException {
         long deadlineMs = getNowMs() + connectTimeoutMs;
-        Node broker = selector.get();
+        Node broker = source.get();
         while (broker == null || !connect(broker)) {
             if (getNowMs() > deadlineMs) {
                 throw new IOException("no connection to " + (broker == null ? "the broker" : broker));
             }
             poll(10);
-            broker = selector.get();
+            broker = source.get();
         }
         List<ClientResponse> responses = new ArrayList<>(1);
         send(broker, request, requestTimeoutMs, responses::add);
@@ -108,7 +127,7 @@ public final class BrokerConnections implements AutoCloseable {
     }
 
     /** Returns null if the connection ended first. */
-    static @Nullable AbstractResponse getBody(ClientResponse response) {
+    public static @Nullable AbstractResponse getBody(ClientResponse response) {
         if (response.versionMismatch() != null) {
             throw response.versionMismatch();
         }
@@ -116,9 +135,9 @@ public final class BrokerConnections implements AutoCloseable {
     }
 
     /** Starts to load the metadata of {@code topic}. */
-    void addTopic(String topic) {
+    public void addTopic(String topic) {
         if (topics.add(topic)) {
-            metadata.requestUpdateForNewTopics();
+            refresher.requestNewTopics();
         }
     }
 
@@ -145,38 +164,127 @@ public final class BrokerConnections implements AutoCloseable {
     }
 
     /** Refreshes the metadata, at most once per retry backoff. */
-    void refreshMetadata() {
+    public void refreshMetadata() {
         metadata.requestUpdate(false);
     }
 
+    public Metadata getMetadata() {
+        return metadata;
+    }
+
     /** Returns whether {@code broker} can take a request now, and starts to connect if necessary. */
-    boolean connect(Node broker) {
-        return client.ready(broker, getNowMs());
+    public boolean connect(Node broker) {
+        long nowMs = getNowMs();
+        Connection connection = findConnection(broker);
+        if (connection.responseDeadlineMs != NEVER) {
+            return false;
+        }
+        if (client.ready(broker, nowMs)) {
+            connection.connectDeadlineMs = NEVER;
+            return true;
+        }
+        boolean hasFailed = client.connectionFailed(broker);
+        connectDelayMs = Math.min(
+                connectDelayMs,
+                hasFailed ? Math.max(1, client.connectionDelay(broker, nowMs)) : MetadataRefresher.RETRY_INTERVAL_MS);
+        connection.connectDeadlineMs = Math.min(connection.connectDeadlineMs, nowMs + SILENCE_TIMEOUT_MS);
+        if (nowMs >= connection.connectDeadlineMs || hasFailed) {
+            refresher.requestProbe();
+        }
+        return false;
     }
 
     /** {@code handler} runs inside {@link #poll}, which swallows its exceptions. */
-    void send(Node broker, AbstractRequest.Builder<?> request, int timeoutMs, RequestCompletionHandler handler) {
-        long nowMs = getNowMs();
-        client.send(client.newClientRequest(broker.idString(), request, nowMs, true, timeoutMs, handler), nowMs);
+    public void send(Node broker, AbstractRequest.Builder<?> request, int timeoutMs, RequestCompletionHandler handler) {
+        send(broker, request, 0, timeoutMs, handler);
     }
 
-    /** Does network I/O for at most {@code timeoutMs}, and throws authentication and authorisation errors. */
-    void poll(long timeoutMs) throws InterruptedException {
-        client.poll(timeoutMs, getNowMs());
+    /** Sends a request that the broker may hold for {@code waitMs} before {@code timeoutMs} starts. */
+    public void send(
+            Node broker,
+            AbstractRequest.Builder<?> request,
+            int waitMs,
+            int timeoutMs,
+            RequestCompletionHandler handler) {
+        long nowMs = getNowMs();
+        Connection connection = findConnection(broker);
+        connection.responseDeadlineMs = nowMs + waitMs + SILENCE_TIMEOUT_MS;
+        int totalTimeoutMs = (int) Math.min(Integer.MAX_VALUE, (long) waitMs + timeoutMs);
+        client.send(
+                client.newClientRequest(broker.idString(), request, nowMs, true, totalTimeoutMs, response -> {
+                    connection.responseDeadlineMs = NEVER;
+                    if (response.wasDisconnected()) {
+                        refresher.requestProbe();
+                    }
+                    handler.onComplete(response);
+                }),
+                nowMs);
+    }
+
+    /**
+     * Does network I/O for at most {@code timeoutMs}, and throws authentication and authorisation errors. The record
+     * batches in a response are valid until the next call.
+     */
+    public void poll(long timeoutMs) throws InterruptedException {
+        selector.completedReceives().forEach(receive -> Utils.closeQuietly(receive, "response"));
+        long nowMs = getNowMs();
+        long delayMs = Math.min(timeoutMs, checkSilence(nowMs));
+        List<Node> brokers = refresher.fetchNodes();
+        client.poll(Math.min(delayMs, refresher.sendRequest(client, nowMs)), nowMs);
+        closeUnusableConnections(brokers);
+        // A caller with continuous work would otherwise take each connection first.
+        refresher.sendRequest(client, getNowMs());
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
         metadata.maybeThrowAnyException();
     }
 
+    /** Makes the current or the next {@link #poll} return. Thread-safe. */
+    public void wakeUp() {
+        client.wakeup();
+    }
+
+    /** Returns the delay until the next check. */
+    private long checkSilence(long nowMs) {
+        long delayMs = connectDelayMs;
+        connectDelayMs = NEVER;
+        for (Connection connection : connections.values()) {
+            if (nowMs >= connection.responseDeadlineMs) {
+                refresher.requestProbe();
+                delayMs = Math.min(delayMs, MetadataRefresher.RETRY_INTERVAL_MS);
+            } else {
+                delayMs = Math.min(delayMs, connection.responseDeadlineMs - nowMs);
+            }
+        }
+        return delayMs;
+    }
+
+    private void closeUnusableConnections(List<Node> previousBrokers) {
+        boolean closesAll = refresher.takeResetRequest();
+        if (closesAll || !previousBrokers.equals(refresher.fetchNodes())) {
+            connections.forEach((id, connection) -> {
+                boolean hasLeft = connection.brokerId >= 0
+                        && metadata.fetch().nodeById(connection.brokerId) == null
+                        && previousBrokers.stream().anyMatch(broker -> broker.id() == connection.brokerId);
+                if (closesAll || hasLeft) {
+                    client.disconnect(id);
+                }
+            });
+        }
+    }
+
+    private Connection findConnection(Node broker) {
+        return connections.computeIfAbsent(broker.idString(), unused -> new Connection(broker.id()));
+    }
+
     /** The network client compares this clock with its own readings. */
-    static long getNowMs() {
+    public static long getNowMs() {
         return Time.SYSTEM.milliseconds();
     }
 
     @Override
     public void close() {
         client.close();
-        metrics.close();
     }
 }

@@ -1,0 +1,254 @@
+package dev.attest.log.kafka.fetch;
+
+import dev.attest.log.LogReader;
+import dev.attest.log.kafka.fetch.FetchQueues.Demand;
+import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.store.InputPosition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.FetchSessionHandler;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * The requests to one broker, on two connections. Partitions at their end wait for records in a long poll on the second
+ * one. The first carries only requests that are answered at once, so a new or resumed cursor never waits for that poll.
+ */
+final class BrokerFetcher {
+    /** The first version that names topics by ID. */
+    private static final short MIN_FETCH_VERSION = 13;
+
+    private static final int LONG_POLL_MS = 1_000;
+    /** For partitions that reached their end during a long poll, until they can join the next one. */
+    private static final int SHORT_POLL_MS = 10;
+    /** A broker has few session slots, and a request for fewer partitions is small anyway. */
+    private static final int MIN_SESSION_PARTITIONS = 8;
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+    private final FetchSettings settings;
+    private final BrokerConnections connections;
+    private final ResponseHandler handler;
+    private final Executor completions;
+    private final FetchSessionHandler session;
+    private long nextPollMs;
+    private boolean isShortPolling;
+    private int timeoutDoublings;
+
+    BrokerFetcher(
+            int brokerId,
+            FetchSettings settings,
+            BrokerConnections connections,
+            ResponseHandler handler,
+            Executor completions) {
+        this.settings = settings;
+        this.connections = connections;
+        this.handler = handler;
+        this.completions = completions;
+        session = new FetchSessionHandler(new LogContext(), brokerId);
+    }
+
+    /** Serves those of {@code demands} that a connection can take now, and returns the latest time of the next call. */
+    long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, long nowMs) {
+        List<Demand> withoutOffset = new ArrayList<>();
+        List<Demand> behind = new ArrayList<>();
+        List<Demand> atEnd = new ArrayList<>();
+        for (Demand demand : demands) {
+            long offset =
+                    demand.cursor().state.resolvePosition(demand.position()).offset();
+            long endOffset = demand.cursor().getEndOffset();
+            (offset == LogReader.EARLIEST ? withoutOffset : endOffset < 0 || offset < endOffset ? behind : atEnd)
+                    .add(demand);
+        }
+        long deadlineMs = Long.MAX_VALUE;
+        // The second condition ends the wait if the wall clock was set back.
+        if (nowMs < nextPollMs && nextPollMs - nowMs <= Math.max(SHORT_POLL_MS, settings.intervalMs())) {
+            deadlineMs = atEnd.isEmpty() ? deadlineMs : nextPollMs;
+            atEnd.clear();
+        }
+        if (!atEnd.isEmpty() && !isShortPolling) {
+            Node connection = BrokerConnections.getConnection(broker, 1);
+            if (connections.connect(connection)) {
+                sendFetch(connection, atEnd, LONG_POLL_MS, maxBytes, settings.maxPartitionBytes());
+                atEnd = List.of();
+            }
+        }
+        boolean needsBacklog = behind.stream().anyMatch(Demand::isLow);
+        if ((needsBacklog || !withoutOffset.isEmpty() || !atEnd.isEmpty()) && connections.connect(broker)) {
+            if (!withoutOffset.isEmpty()) {
+                sendOffsetLookup(broker, withoutOffset);
+            } else if (needsBacklog) {
+                sendFetch(
+                        broker,
+                        selectFairly(atEnd, behind, maxBytes / Math.max(1, shareBytes)),
+                        0,
+                        maxBytes,
+                        shareBytes);
+            } else {
+                sendFetch(broker, atEnd, SHORT_POLL_MS, maxBytes, shareBytes);
+            }
+        }
+        return deadlineMs;
+    }
+
+    /** A broker fills a response in the order of the request, so the cursor that has waited longest comes first. */
+    private static List<Demand> selectFairly(List<Demand> atEnd, List<Demand> behind, int maxBacklogCount) {
+        behind.sort(Comparator.comparingLong(demand -> demand.cursor().state.serviceNumber));
+        List<Demand> selected = new ArrayList<>(atEnd);
+        int backlogCount = 0;
+        for (Demand demand : behind) {
+            if (demand.cursor().getEndOffset() < 0 || backlogCount++ <= maxBacklogCount) {
+                selected.add(demand);
+            }
+        }
+        return selected;
+    }
+
+    private void sendFetch(Node connection, List<Demand> demands, int waitMs, int maxBytes, int partitionBytes) {
+        Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
+        for (Demand demand : demands) {
+            PartitionState state = demand.cursor().state;
+            InputPosition position = state.resolvePosition(demand.position());
+            // With the last fetched epoch, the broker checks in the same step that the log has not diverged.
+            partitions.put(
+                    demand.cursor().partition,
+                    new FetchRequest.PartitionData(
+                            state.topicId,
+                            position.offset(),
+                            FetchRequest.INVALID_LOG_START_OFFSET,
+                            partitionBytes,
+                            state.leader.epoch,
+                            position.leaderEpoch() < 0 ? Optional.empty() : Optional.of(position.leaderEpoch())));
+        }
+        FetchRequest.Builder request;
+        boolean usesSession = waitMs == LONG_POLL_MS && demands.size() >= MIN_SESSION_PARTITIONS;
+        if (usesSession) {
+            FetchSessionHandler.Builder builder = session.newBuilder(partitions.size(), false);
+            partitions.forEach(builder::add);
+            FetchSessionHandler.FetchRequestData changes = builder.build();
+            request = createRequest(changes.toSend(), waitMs, maxBytes)
+                    .metadata(changes.metadata())
+                    .removed(changes.toForget())
+                    .replaced(changes.toReplace());
+        } else {
+            request = createRequest(partitions, waitMs, maxBytes);
+        }
+        isShortPolling |= waitMs == SHORT_POLL_MS;
+        send(connection, request, waitMs, demands, response -> {
+            isShortPolling &= waitMs != SHORT_POLL_MS;
+            handleFetch(demands, response, waitMs, usesSession);
+        });
+    }
+
+    private FetchRequest.Builder createRequest(
+            Map<TopicPartition, FetchRequest.PartitionData> partitions, int waitMs, int maxBytes) {
+        return new FetchRequest.Builder(
+                        MIN_FETCH_VERSION,
+                        ApiKeys.FETCH.latestVersion(),
+                        FetchRequest.CONSUMER_REPLICA_ID,
+                        /* replicaEpoch= */ -1,
+                        waitMs,
+                        /* minBytes= */ 1,
+                        partitions)
+                .isolationLevel(IsolationLevel.READ_COMMITTED)
+                .setMaxBytes(maxBytes)
+                .rackId(settings.rack());
+    }
+
+    private void handleFetch(List<Demand> demands, ClientResponse response, int waitMs, boolean usesSession) {
+        AbstractResponse body = BrokerConnections.getBody(response);
+        if (!(body instanceof FetchResponse fetched)) {
+            if (usesSession) {
+                session.handleError(DisconnectException.INSTANCE);
+            }
+            handler.retryAll(demands);
+            return;
+        }
+        if (usesSession
+                ? !session.handleResponse(fetched, response.requestHeader().apiVersion())
+                : fetched.error() != Errors.NONE) {
+            handler.retryAll(demands);
+            return;
+        }
+        long fetchedBytes = handler.handleFetch(demands, fetched);
+        long nowMs = response.receivedTimeMs();
+        if (waitMs == 0 && fetchedBytes == 0) {
+            handler.delayBacklogs(demands);
+        } else if (waitMs > 0 && fetchedBytes == 0 && response.requestLatencyMs() < waitMs / 2) {
+            // A new leader answers at once while its last stable offset is below the position.
+            nextPollMs = nowMs + SHORT_POLL_MS;
+        } else if (waitMs > 0 && fetchedBytes > 0 && fetchedBytes < settings.minBytes() && settings.intervalMs() > 0) {
+            // All brokers are asked at the same times, which saves wakeups.
+            nextPollMs = (nowMs / settings.intervalMs() + 1) * settings.intervalMs();
+        }
+    }
+
+    private void sendOffsetLookup(Node broker, List<Demand> demands) {
+        Map<TopicPartition, ListOffsetsPartition> partitions = new HashMap<>();
+        for (Demand demand : demands) {
+            partitions.put(
+                    demand.cursor().partition,
+                    new ListOffsetsPartition()
+                            .setPartitionIndex(demand.cursor().partition.partition())
+                            .setCurrentLeaderEpoch(
+                                    demand.cursor().state.leader.epoch.orElse(-1))
+                            .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP));
+        }
+        ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(
+                        /* requireTimestamp= */ false, IsolationLevel.READ_UNCOMMITTED)
+                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(partitions))
+                .setTimeoutMs(settings.requestTimeoutMs());
+        send(broker, request, 0, demands, response -> {
+            if (BrokerConnections.getBody(response) instanceof ListOffsetsResponse offsets) {
+                handler.handleStartOffsets(demands, offsets);
+            } else {
+                handler.retryAll(demands);
+            }
+        });
+    }
+
+    private void send(
+            Node connection,
+            AbstractRequest.Builder<?> request,
+            int waitMs,
+            List<Demand> demands,
+            Consumer<ClientResponse> onResponse) {
+        demands.forEach(demand -> demand.cursor().state.isInFlight = true);
+        // The timeout grows so that a large response gets through a slow network.
+        int timeoutMs = (int) Math.min(Integer.MAX_VALUE, (long) settings.requestTimeoutMs() << timeoutDoublings);
+        connections.send(
+                connection,
+                request,
+                waitMs,
+                timeoutMs,
+                response -> completions.execute(() -> {
+                    if (response.wasTimedOut()) {
+                        timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);
+                    } else if (response.requestLatencyMs() < settings.requestTimeoutMs() / 2) {
+                        timeoutDoublings = 0;
+                    }
+                    demands.forEach(demand -> demand.cursor().state.isInFlight = false);
+                    onResponse.accept(response);
+                }));
+    }
+}

@@ -1,0 +1,309 @@
+package dev.attest.log.kafka.fetch;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.LogException;
+import dev.attest.store.InputPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The compressed batches that one reader has fetched and its cursors have not returned yet, within one memory limit.
+ *
+ * <p>The cursors with queued batches have equal shares of it. Backlogs are fetched up to three quarters of the limit,
+ * so that the other cursors go on. If cursors that nobody polls use that up, they are evicted: their batches are
+ * dropped, and fetched again after their next poll.
+ */
+public final class FetchQueues {
+    private static final int MIN_SHARE_BYTES = 64 << 10;
+    private static final long ENTRY_OVERHEAD_BYTES = 256;
+    /** An estimate of a codec's buffers. */
+    private static final int OPEN_BATCH_BYTES = 128 << 10;
+
+    /** The caller of each cursor holds one decoded batch. They add up to this, unless each is at the minimum. */
+    private static final int TOTAL_DECODED_BYTES = 32 << 20;
+
+    private static final int MIN_DECODED_BYTES = 16 << 10;
+
+    /** The memory limit, and the time without a poll after which a cursor can be evicted. */
+    public record Limits(long totalBytes, Duration evictionTimeout) {}
+
+    /**
+     * A cursor that has room for the batches at {@code position}.
+     *
+     * @param isLow whether its queue is short enough to justify a request
+     */
+    record Demand(QueueCursor cursor, InputPosition position, boolean isLow) {}
+
+    private final long totalLimitBytes;
+    private final long backlogLimitBytes;
+    private final long minEvictionTimeoutNanos;
+    private final LongSupplier nanoClock;
+    private final Runnable wakeFetcher;
+    private final RecordDecoder decoder =
+            new RecordDecoder(Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8));
+    private final Map<TopicPartition, QueueCursor> cursors = new LinkedHashMap<>();
+    private long totalBytes;
+    private long shareBytes;
+    private @Nullable LogException readerError;
+
+    /** {@code wakeFetcher} is called when {@link #listDemands} has a new demand that justifies a request. */
+    public FetchQueues(Limits limits, LongSupplier nanoClock, Runnable wakeFetcher) {
+        totalLimitBytes = limits.totalBytes();
+        backlogLimitBytes = totalLimitBytes * 3 / 4;
+        minEvictionTimeoutNanos = limits.evictionTimeout().toNanos();
+        this.nanoClock = nanoClock;
+        this.wakeFetcher = wakeFetcher;
+    }
+
+    public synchronized Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
+        QueueCursor cursor = new QueueCursor(partition, start, wakeup);
+        if (cursors.putIfAbsent(partition, cursor) != null) {
+            throw new IllegalStateException(partition + " already has an open cursor");
+        }
+        cursor.error = readerError;
+        wakeFetcher.run();
+        return cursor;
+    }
+
+    /** Fails all cursors, also those that are opened later. */
+    public void failAll(LogException error) {
+        synchronized (this) {
+            readerError = error;
+        }
+        listCursors().forEach(cursor -> cursor.fail(error));
+    }
+
+    synchronized List<QueueCursor> listCursors() {
+        return List.copyOf(cursors.values());
+    }
+
+    /** Returns the cursors that may fetch now, after evicting cursors if that is needed. */
+    synchronized List<Demand> listDemands() {
+        if (isCongested()) {
+            long nowNanos = nanoClock.getAsLong();
+            cursors.values().forEach(cursor -> cursor.evictIfUnused(nowNanos));
+        }
+        int activeCount = 0;
+        for (QueueCursor cursor : cursors.values()) {
+            activeCount += !cursor.isEvicted && (cursor.queuedBytes > 0 || cursor.isBehind()) ? 1 : 0;
+        }
+        // A cursor just below its share can fetch another one.
+        shareBytes = Math.max(MIN_SHARE_BYTES, totalLimitBytes / Math.max(8, 2 * activeCount));
+        List<Demand> demands = new ArrayList<>();
+        for (QueueCursor cursor : cursors.values()) {
+            if (cursor.error == null
+                    && !cursor.isEvicted
+                    && cursor.queuedBytes < shareBytes
+                    && totalBytes < (cursor.isBehind() ? backlogLimitBytes : totalLimitBytes)) {
+                demands.add(new Demand(cursor, cursor.fetchPosition, cursor.isLow()));
+            }
+        }
+        return demands;
+    }
+
+    /** Returns whether time alone can change {@link #listDemands}. */
+    synchronized boolean isCongested() {
+        return totalBytes >= backlogLimitBytes;
+    }
+
+    /** Returns what one cursor may fetch at once, as of the last {@link #listDemands}. */
+    synchronized long getShareBytes() {
+        return shareBytes;
+    }
+
+    long getTotalLimitBytes() {
+        return totalLimitBytes;
+    }
+
+    /** One partition's queue. The lock of the enclosing instance guards it. */
+    final class QueueCursor implements Cursor {
+        final TopicPartition partition;
+        /** Belongs to the fetch thread. */
+        final PartitionState state = new PartitionState();
+
+        private final Runnable wakeup;
+        private final ArrayDeque<RecordDecoder.Source> queue = new ArrayDeque<>(2);
+        private InputPosition returnedPosition;
+        private InputPosition fetchPosition;
+        private long queuedBytes;
+        private long lastUseNanos;
+        private long evictionTimeoutNanos = minEvictionTimeoutNanos;
+        private boolean isEvicted;
+        private boolean isDecoding;
+        private @Nullable LogException error;
+        private volatile long endOffset = -1;
+        /** False if {@link #poll} has nothing to do, which saves the lock. */
+        private volatile boolean needsPoll = readerError != null;
+
+        private QueueCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
+            this.partition = partition;
+            this.wakeup = wakeup;
+            returnedPosition = start;
+            fetchPosition = start;
+        }
+
+        @Override
+        public @Nullable Batch poll() {
+            if (!needsPoll) {
+                return null;
+            }
+            RecordDecoder.Source head;
+            int targetBytes;
+            synchronized (FetchQueues.this) {
+                head = queue.peek();
+                if (head == null) {
+                    handleEmptyQueue();
+                    return null;
+                }
+                isDecoding = true;
+                targetBytes = Math.max(
+                        MIN_DECODED_BYTES,
+                        Math.min(RecordDecoder.MAX_TARGET_BYTES, TOTAL_DECODED_BYTES / cursors.size()));
+            }
+            long previousBytes = computeSizeBytes(head);
+            Batch batch;
+            try {
+                batch = head.decodeNext(targetBytes);
+            } catch (IOException | RuntimeException e) {
+                throw discardAndFail(createFailure(e));
+            } catch (Error e) {
+                // The decoder has consumed records that nobody received.
+                var unused = discardAndFail(createFailure(e));
+                throw e;
+            }
+            synchronized (FetchQueues.this) {
+                isDecoding = false;
+                returnedPosition = batch.next();
+                lastUseNanos = nanoClock.getAsLong();
+                evictionTimeoutNanos = minEvictionTimeoutNanos;
+                if (head.isFinished()) {
+                    queue.remove();
+                }
+                addBytes((head.isFinished() ? 0 : computeSizeBytes(head)) - previousBytes);
+            }
+            return batch;
+        }
+
+        @Override
+        public long getEndOffset() {
+            return endOffset;
+        }
+
+        @Override
+        public void close() {
+            synchronized (FetchQueues.this) {
+                if (cursors.remove(partition, this)) {
+                    var unused = discardAndFail(new LogException("The cursor of " + partition + " is closed", null));
+                }
+            }
+        }
+
+        /** Adds the response to a fetch at {@code position}, unless the cursor has moved since. */
+        void addResponse(InputPosition position, List<CommittedBatches> pieces, long lastStableOffset) {
+            synchronized (FetchQueues.this) {
+                if (error != null || isEvicted || !position.equals(fetchPosition)) {
+                    return;
+                }
+                if (pieces.isEmpty() && lastStableOffset == endOffset) {
+                    return;
+                }
+                if (queue.isEmpty()) {
+                    lastUseNanos = nanoClock.getAsLong();
+                }
+                for (CommittedBatches piece : pieces) {
+                    RecordDecoder.Source source = decoder.new Source(partition, piece);
+                    queue.add(source);
+                    addBytes(computeSizeBytes(source));
+                    fetchPosition = piece.next();
+                    needsPoll = true;
+                }
+                endOffset = lastStableOffset;
+            }
+            wakeup.run();
+        }
+
+        /** The caller receives {@code cause} after the queued batches. */
+        void fail(LogException cause) {
+            synchronized (FetchQueues.this) {
+                if (error != null) {
+                    return;
+                }
+                error = cause;
+                needsPoll = true;
+            }
+            wakeup.run();
+        }
+
+        LogException createFailure(Throwable cause) {
+            return new LogException("Cannot read " + partition + ": " + cause, cause);
+        }
+
+        private void handleEmptyQueue() {
+            if (error != null) {
+                throw error;
+            }
+            needsPoll = false;
+            if (isEvicted) {
+                isEvicted = false;
+                wakeFetcher.run();
+            }
+        }
+
+        private boolean isBehind() {
+            return endOffset >= 0 && fetchPosition.offset() < endOffset;
+        }
+
+        private boolean isLow() {
+            return queuedBytes <= shareBytes / 2;
+        }
+
+        private void evictIfUnused(long nowNanos) {
+            if (!queue.isEmpty() && !isDecoding && error == null && nowNanos - lastUseNanos > evictionTimeoutNanos) {
+                // Doubling lets a slow caller receive a batch in the end.
+                evictionTimeoutNanos *= 2;
+                isEvicted = true;
+                dropBatches();
+            }
+        }
+
+        private LogException discardAndFail(LogException cause) {
+            synchronized (FetchQueues.this) {
+                error = cause;
+                needsPoll = true;
+                dropBatches();
+                return cause;
+            }
+        }
+
+        private void dropBatches() {
+            queue.forEach(RecordDecoder.Source::closeBatch);
+            queue.clear();
+            addBytes(-queuedBytes);
+            fetchPosition = returnedPosition;
+        }
+
+        private void addBytes(long sizeBytes) {
+            boolean wasLow = isLow();
+            long previousTotalBytes = totalBytes;
+            queuedBytes += sizeBytes;
+            totalBytes += sizeBytes;
+            if ((!wasLow && isLow())
+                    || (previousTotalBytes >= backlogLimitBytes && totalBytes < backlogLimitBytes)
+                    || (previousTotalBytes >= totalLimitBytes && totalBytes < totalLimitBytes)) {
+                wakeFetcher.run();
+            }
+        }
+
+        private static long computeSizeBytes(RecordDecoder.Source source) {
+            return ENTRY_OVERHEAD_BYTES + source.getSizeBytes() + (source.isInsideBatch() ? OPEN_BATCH_BYTES : 0);
+        }
+    }
+}

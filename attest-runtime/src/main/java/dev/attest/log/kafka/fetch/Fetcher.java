@@ -1,0 +1,167 @@
+package dev.attest.log.kafka.fetch;
+
+import dev.attest.log.PositionLostException;
+import dev.attest.log.kafka.fetch.FetchQueues.Demand;
+import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
+import dev.attest.log.kafka.protocol.BrokerConnections;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.MetadataSnapshot;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the demands of {@link FetchQueues} to brokers. One thread calls it, except for {@link #wakeUp}. */
+public final class Fetcher implements AutoCloseable {
+    private static final long EVICTION_CHECK_INTERVAL_MS = 50;
+
+    /** A former leader would report a position of a later epoch as lost. After this time the log really is older. */
+    private static final long STALE_METADATA_TIMEOUT_MS = 10_000;
+
+    private final FetchQueues queues;
+    private final FetchSettings settings;
+    private final BrokerConnections connections;
+    private final ResponseHandler handler;
+    private final Map<Integer, BrokerFetcher> brokers = new HashMap<>();
+    /** The handling of received responses, outside the network client, which would swallow exceptions. */
+    private final Queue<Runnable> completions = new ArrayDeque<>();
+
+    /** {@code config} has the settings of a consumer. */
+    public Fetcher(AbstractConfig config, FetchQueues queues) {
+        this.queues = queues;
+        settings = FetchSettings.readSettings(config);
+        connections = new BrokerConnections(config, BrokerConnections.CONNECT_TIMEOUT_MS);
+        handler = new ResponseHandler(settings, connections);
+    }
+
+    /** Sends the requests that are due, waits for network I/O or {@link #wakeUp}, and handles the responses. */
+    public void runStep() throws InterruptedException {
+        long nowMs = BrokerConnections.getNowMs();
+        try {
+            connections.poll(Math.max(0, sendRequests(nowMs) - nowMs));
+        } catch (TopicAuthorizationException e) {
+            failCursors(e.unauthorizedTopics()::contains, e);
+        } catch (InvalidTopicException e) {
+            failCursors(e.invalidTopics()::contains, e);
+        } catch (KafkaException e) {
+            failCursors(topic -> true, e);
+        }
+        for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
+            completion.run();
+        }
+    }
+
+    /** Thread-safe. */
+    public void wakeUp() {
+        connections.wakeUp();
+    }
+
+    @Override
+    public void close() {
+        connections.close();
+    }
+
+    /** Returns the latest time of the next call. */
+    private long sendRequests(long nowMs) {
+        Map<Node, List<Demand>> demandsByBroker = new HashMap<>();
+        List<Demand> demands = queues.listDemands();
+        long deadlineMs = queues.isCongested() ? nowMs + EVICTION_CHECK_INTERVAL_MS : Long.MAX_VALUE;
+        for (Demand demand : demands) {
+            PartitionState state = demand.cursor().state;
+            if (state.isInFlight) {
+                continue;
+            }
+            if (state.retryAtMs > nowMs) {
+                deadlineMs = Math.min(deadlineMs, state.retryAtMs);
+                continue;
+            }
+            Node broker = selectBroker(demand, nowMs);
+            if (broker == null) {
+                connections.refreshMetadata();
+            } else {
+                demandsByBroker
+                        .computeIfAbsent(broker, unused -> new ArrayList<>())
+                        .add(demand);
+            }
+        }
+        for (Map.Entry<Node, List<Demand>> entry : demandsByBroker.entrySet()) {
+            BrokerFetcher broker = brokers.computeIfAbsent(
+                    entry.getKey().id(), id -> new BrokerFetcher(id, settings, connections, handler, completions::add));
+            // All responses together stay near half of the memory limit.
+            int maxBytes = (int) Math.min(settings.maxBytes(), queues.getTotalLimitBytes() / (2L * brokers.size()));
+            int shareBytes = (int) Math.min(settings.maxPartitionBytes(), queues.getShareBytes());
+            deadlineMs = Math.min(
+                    deadlineMs, broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, nowMs));
+        }
+        return deadlineMs;
+    }
+
+    /** Returns null if the metadata has no usable leader. */
+    private @Nullable Node selectBroker(Demand demand, long nowMs) {
+        QueueCursor cursor = demand.cursor();
+        PartitionState state = cursor.state;
+        if (!updateLeader(cursor)) {
+            return null;
+        }
+        Node leader = state.leader.leader.orElse(null);
+        if (leader != null && state.leader.epoch.orElse(-1) < demand.position().leaderEpoch()) {
+            state.staleSinceMs = state.staleSinceMs == 0 ? nowMs : state.staleSinceMs;
+            return nowMs - state.staleSinceMs < STALE_METADATA_TIMEOUT_MS ? null : leader;
+        }
+        state.staleSinceMs = 0;
+        Node replica = state.readReplicaId != PartitionState.NO_REPLICA && nowMs < state.readReplicaExpiryMs
+                ? connections.getMetadata().fetch().nodeById(state.readReplicaId)
+                : null;
+        if (replica == null) {
+            state.readReplicaId = PartitionState.NO_REPLICA;
+        }
+        return replica == null || leader == null ? leader : replica;
+    }
+
+    /** Returns false if the topic is unknown or was replaced. */
+    @SuppressWarnings("ReferenceEquality") // Each update creates a snapshot.
+    private boolean updateLeader(QueueCursor cursor) {
+        PartitionState state = cursor.state;
+        Metadata metadata = connections.getMetadata();
+        MetadataSnapshot snapshot = metadata.fetchMetadataSnapshot();
+        if (state.snapshot != snapshot) {
+            String topic = cursor.partition.topic();
+            connections.addTopic(topic);
+            Uuid topicId = snapshot.cluster().topicId(topic);
+            if (topicId.equals(Uuid.ZERO_UUID)) {
+                return false;
+            }
+            if (state.hasResponse && !topicId.equals(state.topicId)) {
+                cursor.fail(new PositionLostException(
+                        "Topic " + topic + " was created again: its ID was " + state.topicId + " and is " + topicId));
+                return false;
+            }
+            Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
+            if (!leader.equals(state.leader)) {
+                state.readReplicaId = PartitionState.NO_REPLICA;
+            }
+            state.snapshot = snapshot;
+            state.topicId = topicId;
+            state.leader = leader;
+        }
+        return true;
+    }
+
+    private void failCursors(Predicate<String> topicFilter, KafkaException error) {
+        for (QueueCursor cursor : queues.listCursors()) {
+            if (topicFilter.test(cursor.partition.topic())) {
+                cursor.fail(cursor.createFailure(error));
+            }
+        }
+    }
+}

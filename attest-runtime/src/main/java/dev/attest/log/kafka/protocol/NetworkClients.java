@@ -1,0 +1,67 @@
+package dev.attest.log.kafka.protocol;
+
+import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.MetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/** Creates Kafka's network classes from the settings of any Kafka client. */
+final class NetworkClients {
+    private NetworkClients() {}
+
+    static Selector createSelector(AbstractConfig config, LogContext logContext) {
+        return new Selector(
+                NetworkReceive.UNLIMITED,
+                config.getLong("connections.max.idle.ms"),
+                new Metrics(),
+                Time.SYSTEM,
+                "attest",
+                Map.of(),
+                /* metricsPerConnection= */ false,
+                /* recordTimePerConnection= */ false,
+                ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+                new ReceiveBuffers(),
+                logContext);
+    }
+
+    static NetworkClient createClient(
+            AbstractConfig config, Selector selector, MetadataUpdater updater, LogContext logContext) {
+        return new NetworkClient(
+                updater,
+                /* metadata= */ null,
+                selector,
+                config.getString("client.id"),
+                /* maxInFlightRequestsPerConnection= */ 1,
+                config.getLong("reconnect.backoff.ms"),
+                config.getLong("reconnect.backoff.max.ms"),
+                config.getInt("send.buffer.bytes"),
+                config.getInt("receive.buffer.bytes"),
+                config.getInt("request.timeout.ms"),
+                config.getLong("socket.connection.setup.timeout.ms"),
+                config.getLong("socket.connection.setup.timeout.max.ms"),
+                Time.SYSTEM,
+                /* discoverBrokerVersions= */ true,
+                new ApiVersions(),
+                /* throttleTimeSensor= */ null,
+                logContext,
+                new DefaultHostResolver(),
+                /* clientTelemetrySender= */ null,
+                config.getLong("metadata.recovery.rebootstrap.trigger.ms"),
+                getRecoveryStrategy(config),
+                ClientUtils.bootstrapConfiguration(config, config.getList("bootstrap.servers")),
+                config.getBoolean("metadata.cluster.check.enable"));
+    }
+
+    static MetadataRecoveryStrategy getRecoveryStrategy(AbstractConfig config) {
+        return MetadataRecoveryStrategy.forName(config.getString("metadata.recovery.strategy"));
+    }
+}
