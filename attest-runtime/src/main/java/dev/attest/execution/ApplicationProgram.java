@@ -12,6 +12,7 @@ import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,11 @@ public final class ApplicationProgram implements Program {
     @Override
     public Execution startExecution(ExecutionContext context) {
         return new TaskExecution(application, topics, stores, context);
+    }
+
+    @Override
+    public Function<ExecutionContext, Execution> createWarmUp() {
+        return new WarmUpProgram(application, topics, stores);
     }
 
     /** Returns the typed view of {@code reader}, which holds the state at {@code commit}, or is empty if that is null. */

@@ -157,7 +157,9 @@ public final class Task {
         boolean isOwner = !isLeaving && control.isOwner(worker);
         boolean isPlaced = isOwner || (!isLeaving && control.isStandby(worker));
         String sharedCause = Halt.findSharedCause(control, context);
-        if (!isOwner) {
+        if (isOwner) {
+            host.getWarmUp().cancel();
+        } else {
             reporter.markProgress();
         }
         if (!phase.holdsLease()) {
@@ -215,7 +217,7 @@ public final class Task {
         if (following instanceof Standby) {
             return follower.getPosition() < 0 ? new Restoring(follower) : phase;
         }
-        if (isOwner || !follower.isCaughtUp()) {
+        if (isOwner || !follower.isCaughtUp() || !host.getWarmUp().poll(partition, copy.open(), host)) {
             return phase;
         }
         copy.finishRebuild();

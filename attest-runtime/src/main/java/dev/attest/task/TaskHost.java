@@ -9,6 +9,8 @@ import java.util.UUID;
 public interface TaskHost extends Scheduling {
     Committer getCommitter();
 
+    WarmUp getWarmUp();
+
     LogReader getInputReader();
 
     LogReader getChangelogReader();

@@ -7,6 +7,7 @@ import dev.attest.runtime.RandomIds;
 import dev.attest.task.Task;
 import dev.attest.task.TaskContext;
 import dev.attest.task.TaskHost;
+import dev.attest.task.WarmUp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class TaskLoop extends Loop implements TaskHost {
     private final RandomGenerator random;
     private final BooleanSupplier isClosing;
     private final Committer committer;
+    private final WarmUp warmUp;
     private final LogReader inputReader;
     private final LogReader changelogReader;
     private final Queue<TaskSlot> arrivals = new ConcurrentLinkedQueue<>();
@@ -45,6 +47,7 @@ final class TaskLoop extends Loop implements TaskHost {
         this.random = random;
         this.isClosing = isClosing;
         committer = new Committer(context.log(), context.settings(), this, random, context.listener());
+        warmUp = new WarmUp(context);
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
     }
@@ -146,6 +149,11 @@ final class TaskLoop extends Loop implements TaskHost {
     @Override
     public Committer getCommitter() {
         return committer;
+    }
+
+    @Override
+    public WarmUp getWarmUp() {
+        return warmUp;
     }
 
     @Override
