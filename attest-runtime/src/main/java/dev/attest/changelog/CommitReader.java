@@ -1,5 +1,7 @@
 package dev.attest.changelog;
 
+import dev.attest.store.io.ByteReader;
+import dev.attest.log.FetchedRecords;
 import dev.attest.log.Cursor;
 import dev.attest.log.PositionLostException;
 import dev.attest.store.CommitRecordDecoder;
@@ -64,7 +66,7 @@ public final class CommitReader implements AutoCloseable {
     public @Nullable CommittedRecord poll() {
         while (batch != null || (batch = cursor.poll()) != null) {
             while (nextIndex < batch.records().size()) {
-                CommittedRecord commit = readRecord(batch.records().get(nextIndex++));
+                CommittedRecord commit = readRecord(batch.records(), nextIndex++);
                 if (commit != null) {
                     return commit;
                 }
@@ -76,19 +78,23 @@ public final class CommitReader implements AutoCloseable {
         return null;
     }
 
-    private @Nullable CommittedRecord readRecord(ConsumerRecord<byte[], byte[]> record) {
-        position = record.offset() + 1;
-        if (record.key() != null || record.value() == null) {
-            hasPassedBarrier |= barrier != null && barrier.matches(record);
+    private @Nullable CommittedRecord readRecord(FetchedRecords records, int index) {
+        long offset = records.getOffset(index);
+        int length = records.getValueLength(index);
+        position = offset + 1;
+        if (records.getKeyLength(index) != FetchedRecords.NULL_LENGTH || length == FetchedRecords.NULL_LENGTH) {
+            hasPassedBarrier |= barrier != null && barrier.matches(records.get(index));
             return null;
         }
-        readBytes += record.value().length;
+        readBytes += length;
+        int start = records.getValueStart(index);
         try {
-            CommitRecordDecoder.Decoded decoded = decoder.addPart(record.offset(), record.value());
+            CommitRecordDecoder.Decoded decoded =
+                    decoder.addPart(offset, new ByteReader(records.getArray(), start, start + length));
             return decoded == null ? null : new CommittedRecord(decoded.record(), decoded.offset());
         } catch (CorruptionException e) {
             throw new LogDamageException(
-                    partition + " has an unreadable record at offset " + record.offset() + ": " + e.getMessage());
+                    partition + " has an unreadable record at offset " + offset + ": " + e.getMessage());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.store.CommitRecord;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
@@ -19,7 +20,7 @@ public final class RebuildStartSearch implements AutoCloseable {
     private final long minimumEnd;
     private long span = SPAN_FACTOR;
     private @Nullable CommitReader reader;
-    private @Nullable CommitHeader lastCommit;
+    private @Nullable CommitRecord lastCommit;
 
     /** Reads at least up to {@code minimumEnd}. */
     public RebuildStartSearch(Changelog changelog, long minimumEnd) {
@@ -43,11 +44,16 @@ public final class RebuildStartSearch implements AutoCloseable {
         if (!pollLastCommit()) {
             return -1;
         }
-        return lastCommit == null ? 0 : lastCommit.rebuildStart().offset();
+        return lastCommit == null ? 0 : lastCommit.getHeader().rebuildStart().offset();
     }
 
     /** Returns the last commit, or null if the log has none, after {@link #pollLastCommit} has returned true. */
     public @Nullable CommitHeader getLastCommit() {
+        return lastCommit == null ? null : lastCommit.getHeader();
+    }
+
+    /** Returns the whole record of {@link #getLastCommit}. */
+    public @Nullable CommitRecord getLastRecord() {
         return lastCommit;
     }
 
@@ -63,7 +69,7 @@ public final class RebuildStartSearch implements AutoCloseable {
             reader = new CommitReader(changelog, from);
         }
         for (CommittedRecord commit = reader.poll(); commit != null; commit = reader.poll()) {
-            lastCommit = commit.record().getHeader();
+            lastCommit = commit.record();
         }
         if (reader.getPosition() < end) {
             return false;
@@ -73,7 +79,7 @@ public final class RebuildStartSearch implements AutoCloseable {
             span *= SPAN_FACTOR;
             return pollLastCommit();
         }
-        changelog.checkLogStart(start, lastCommit);
+        changelog.checkLogStart(start, getLastCommit());
         return true;
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.store.CommitRecord;
 import dev.attest.changelog.Barrier;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
@@ -32,6 +33,9 @@ final class Follower implements AutoCloseable {
     private long retryAtMs = Long.MIN_VALUE;
     private long appliedCount;
 
+    /** The last commit that the search for the rebuild start found, until it is applied. */
+    private @Nullable CommitRecord rebuildEnd;
+
     Follower(LocalCopy copy, Changelog changelog, TaskHost host) {
         this.copy = copy;
         this.changelog = changelog;
@@ -53,7 +57,8 @@ final class Follower implements AutoCloseable {
 
     /** Returns whether the copy has applied every commit before the barrier, its own last one confirmed among them. */
     boolean hasPassedBarrier() {
-        if (reader == null || !reader.hasPassedBarrier()) {
+        // A rebuild can end at a later owner's commit. The copy is incomplete before it, through no fault of the log.
+        if (reader == null || !reader.hasPassedBarrier() || rebuildEnd != null) {
             return false;
         }
         chain.checkAnchored();
@@ -112,6 +117,10 @@ final class Follower implements AutoCloseable {
             if (chain.accept(commit)) {
                 store.apply(commit);
                 appliedCount++;
+                if (rebuildEnd != null
+                        && commit.record().getHeader().sequence() >= rebuildEnd.getHeader().sequence()) {
+                    rebuildEnd = null;
+                }
             }
         }
     }
@@ -131,6 +140,9 @@ final class Follower implements AutoCloseable {
         long startOffset = last != null ? last.offset() : findRebuildStart();
         if (startOffset >= 0) {
             copy.wipeIfDamaged();
+            if (last == null) {
+                copy.open().planRebuild(rebuildEnd);
+            }
             chain = new ChainCheck(changelog.partition(), last);
             reader = new CommitReader(changelog, startOffset);
             reader.expectBarrier(barrier);
@@ -154,6 +166,7 @@ final class Follower implements AutoCloseable {
         try {
             long offset = search.poll();
             if (offset >= 0) {
+                rebuildEnd = search.getLastRecord();
                 close();
             }
             return offset;

@@ -24,7 +24,11 @@ public final class CommitRecordDecoder {
      * @throws UnsupportedFormatException if the format version is newer than this release
      */
     public @Nullable Decoded addPart(long offset, byte[] part) {
-        ByteReader input = new ByteReader(part);
+        return addPart(offset, new ByteReader(part));
+    }
+
+    /** Like {@link #addPart(long, byte[])}, for the remaining bytes of {@code input}. */
+    public @Nullable Decoded addPart(long offset, ByteReader input) {
         int version = input.readByte();
         if (version != EncodedCommitRecord.FORMAT_VERSION) {
             String message = "the changelog record at offset " + offset + " has format version " + version
@@ -45,10 +49,10 @@ public final class CommitRecordDecoder {
             return new Decoded(EncodedCommitRecord.decode(input), offset);
         }
         if (body == null) {
-            body = new ByteWriter(part.length);
+            body = new ByteWriter(input.getRemaining());
             firstOffset = offset;
         }
-        body.writeBytes(part, input.getPosition(), input.getRemaining());
+        body.writeBytes(input.getArray(), input.getPosition(), input.getRemaining());
         if (remainingCount > 0) {
             nextIndex++;
             nextRemainingCount = remainingCount - 1;

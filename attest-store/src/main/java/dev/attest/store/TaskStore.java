@@ -23,11 +23,17 @@ public interface TaskStore extends AutoCloseable {
     @Nullable
     CommitPoint getDurableCommit();
 
-    /** Returns whether the first applied commit is at or below the last commit's rebuild start. True when empty. */
+    /** Returns whether the store holds the whole state at its last commit: false during a rebuild, true when empty. */
     boolean isComplete();
 
     /** Returns whether lookups run at full speed. After opening, they read filters from disk until those are loaded. */
     boolean isWarm();
+
+    /**
+     * Tells an empty store the last commit of the log that it is about to apply, or null if the log has none. The store
+     * then skips the key-value changes that a later sweep supersedes, and is incomplete before that commit.
+     */
+    void planRebuild(@Nullable CommitRecord lastCommit);
 
     /**
      * The only write method. An empty store accepts any record as its base; otherwise the record must be the child of

@@ -6,12 +6,12 @@ import dev.attest.store.CommitPoint;
  * The commits that a copy has applied.
  *
  * @param baseSequence the first one
- * @param isInsideExport whether the last one is part of an export that continues in later commits
+ * @param isPartial whether later commits are needed anyway: an export continues, or a rebuild has skipped sections
  */
-record AppliedRange(long baseSequence, CommitPoint lastCommit, boolean isInsideExport) {
+record AppliedRange(long baseSequence, CommitPoint lastCommit, boolean isPartial) {
     /** Returns whether the commits yield the whole state at the last one. */
     boolean isComplete() {
-        return !isInsideExport
+        return !isPartial
                 && baseSequence <= lastCommit.header().rebuildStart().sequence();
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.RebuildStart;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
@@ -26,9 +27,8 @@ public final class KeyValueReplay implements StateReader {
     /** Returns an offset from which a replay up to {@code lastCommit} or later yields all key-value entries. */
     public static long findStartOffset(CommitRecord lastCommit) {
         CommitHeader header = lastCommit.getHeader();
-        long sweepOffset = selectSections(lastCommit).stream()
-                .mapToLong(section -> KeyValueTable.readRebuildStart(section.openReader(), header.sequence())
-                        .offset())
+        long sweepOffset = RebuildPlan.fromCommit(lastCommit).sweepStarts().values().stream()
+                .mapToLong(RebuildStart::offset)
                 .min()
                 .orElse(0);
         return Math.max(sweepOffset, header.rebuildStart().offset());

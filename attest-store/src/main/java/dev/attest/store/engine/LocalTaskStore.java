@@ -87,6 +87,15 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public void planRebuild(@Nullable CommitRecord lastCommit) {
+        requireUsable();
+        if (state.getLastCommit() != null) {
+            throw new IllegalStateException("the store of task " + identity.partition() + " is not empty");
+        }
+        state.setRebuildPlan(lastCommit == null ? RebuildPlan.NONE : RebuildPlan.fromCommit(lastCommit));
+    }
+
+    @Override
     public void apply(CommittedRecord committed) {
         requireUsable();
         EncodedCommitRecord record = (EncodedCommitRecord) committed.record();

@@ -19,7 +19,7 @@ import java.util.List;
  *
  * <pre>
  * magic (4), format version (4), cluster ID, changelog topic ID (16), partition, base sequence number,
- * export flag (1), commit hash (16), commit header, changelog offset, table count,
+ * partial flag (1), commit hash (16), commit header, changelog offset, table count,
  * each (store definition, file count, file references, length, section), XXH3-64 of the preceding bytes (8)
  * </pre>
  *
@@ -40,7 +40,7 @@ record Manifest(TaskIdentity identity, AppliedRange range, List<TableEntry> tabl
         output.writeUuid(identity.changelogTopicId());
         output.writeVarLong(identity.partition());
         output.writeVarLong(range.baseSequence());
-        output.writeByte(range.isInsideExport() ? 1 : 0);
+        output.writeByte(range.isPartial() ? 1 : 0);
         CommitPoint commit = range.lastCommit();
         HeaderCodec.writeHash(output, commit.header().hash());
         HeaderCodec.writeHeader(output, commit.header());
@@ -76,7 +76,7 @@ record Manifest(TaskIdentity identity, AppliedRange range, List<TableEntry> tabl
         }
         TaskIdentity identity = new TaskIdentity(input.readString(), input.readUuid(), input.readVarInt());
         long baseSequence = input.readVarLong();
-        boolean isInsideExport = input.readVarIntAtMost(1) == 1;
+        boolean isPartial = input.readVarIntAtMost(1) == 1;
         CommitPoint commit =
                 new CommitPoint(HeaderCodec.readHeader(input, HeaderCodec.readHash(input)), input.readVarLong());
         List<TableEntry> tables = new ArrayList<>();
@@ -89,7 +89,7 @@ record Manifest(TaskIdentity identity, AppliedRange range, List<TableEntry> tabl
             tables.add(new TableEntry(definition, files, input.readSizedBytes()));
         }
         input.requireEnd();
-        return new Manifest(identity, new AppliedRange(baseSequence, commit, isInsideExport), tables);
+        return new Manifest(identity, new AppliedRange(baseSequence, commit, isPartial), tables);
     }
 
     CommitPoint getCommit() {

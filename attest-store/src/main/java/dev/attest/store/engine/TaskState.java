@@ -43,6 +43,7 @@ final class TaskState implements StateReader, AutoCloseable {
     private final TableFactories factories;
     private final Map<String, Store> stores = new LinkedHashMap<>();
     private @Nullable AppliedRange range;
+    private RebuildPlan plan = RebuildPlan.NONE;
 
     TaskState(TableFactories factories) {
         this.factories = factories;
@@ -50,6 +51,10 @@ final class TaskState implements StateReader, AutoCloseable {
 
     void setMemoryPriority(MemoryAccount.Priority priority) {
         factories.setMemoryPriority(priority);
+    }
+
+    void setRebuildPlan(RebuildPlan newPlan) {
+        plan = newPlan;
     }
 
     /** Opens the tables of {@code manifest}. The caller closes what {@code fileOpener} returned. */
@@ -87,7 +92,14 @@ final class TaskState implements StateReader, AutoCloseable {
             throw new UnsupportedFormatException("store '" + definition.name() + "' is a "
                     + store.definition().kind() + " in the state, but is now defined as a " + definition.kind());
         }
-        return store != null ? store.table() : factories.createTable(definition);
+        if (store != null) {
+            return store.table();
+        }
+        Table table = factories.createTable(definition);
+        if (table instanceof KeyValueTable keyValueTable) {
+            keyValueTable.skipSectionsBefore(plan.getFirstSequence(definition.name()));
+        }
+        return table;
     }
 
     void requireChild(CommitHeader header) {
@@ -108,14 +120,28 @@ final class TaskState implements StateReader, AutoCloseable {
                 new TableCommit(header.sequence(), offset, header.progress().streamTimeMs());
         for (TableSection section : sections) {
             StoreDefinition definition = section.definition();
-            Table table = sealer != null ? sealer.getTable(definition.name()) : getOrCreateTable(definition);
-            stores.put(definition.name(), new Store(definition, table));
-            table.apply(commit, definition, section.openReader(), sealer != null);
+            Store store = stores.get(definition.name());
+            if (store == null || !store.definition().equals(definition)) {
+                store = new Store(
+                        definition,
+                        sealer != null ? sealer.getTable(definition.name()) : getOrCreateTable(definition));
+                stores.put(definition.name(), store);
+            }
+            store.table().apply(commit, definition, section.openReader(), sealer != null);
         }
         range = new AppliedRange(
                 range == null ? header.sequence() : range.baseSequence(),
                 new CommitPoint(header, offset),
-                record.isContinued());
+                record.isContinued() || header.sequence() < plan.endSequence() || hasIncompleteTable());
+    }
+
+    private boolean hasIncompleteTable() {
+        for (Store store : stores.values()) {
+            if (store.table() instanceof KeyValueTable table && !table.isComplete()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     long getMemtableBytes() {

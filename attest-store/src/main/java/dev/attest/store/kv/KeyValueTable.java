@@ -29,7 +29,9 @@ public final class KeyValueTable implements Table {
     private SweepState state = new SweepState(new ContentSummary(), new RebuildStart(0, 0));
     private SweepState flushedState = state;
 
-    /** The first applied commit, or 0 before it. */
+    private long firstNeededSequence;
+
+    /** The first commit whose section is applied, or 0 before the first section. It is ahead while a rebuild skips. */
     private long baseSequence;
 
     /** Whether the entries were written here, or were compared with the digest after a rebuild. */
@@ -65,6 +67,16 @@ public final class KeyValueTable implements Table {
     /** Returns the start of the last complete sweep, from the section of commit {@code sequence}. */
     public static RebuildStart readRebuildStart(ByteReader section, long sequence) {
         return SweepState.readFrom(section, sequence).getRebuildStart();
+    }
+
+    /** Makes a new table ignore the sections before commit {@code sequence}, at which a complete sweep starts. */
+    public void skipSectionsBefore(long sequence) {
+        firstNeededSequence = sequence;
+    }
+
+    /** Returns whether the applied sections include a whole sweep. */
+    public boolean isComplete() {
+        return baseSequence != 0 && baseSequence <= state.getRebuildStart().sequence();
     }
 
     /** Returns whether {@link #verifyRebuild} would delay the other tasks of this thread noticeably. */
@@ -111,15 +123,14 @@ public final class KeyValueTable implements Table {
 
     @Override
     public void apply(TableCommit commit, StoreDefinition definition, ByteReader section, boolean isSealedLayer) {
-        boolean wasComplete =
-                baseSequence != 0 && baseSequence <= state.getRebuildStart().sequence();
+        boolean wasComplete = isComplete();
         if (baseSequence == 0) {
-            baseSequence = commit.sequence();
+            baseSequence = Math.max(commit.sequence(), firstNeededSequence);
             isVerified = isSealedLayer;
         }
         if (isSealedLayer) {
             state = getLayers().commitSealedLayer();
-        } else {
+        } else if (commit.sequence() >= baseSequence) {
             state = SweepState.readFrom(section, commit.sequence());
             committed.applyEntries(section.readSizedSlice());
             if (!wasComplete) {
