@@ -1,5 +1,6 @@
 package dev.attest.store;
 
+import dev.attest.store.commit.NameCache;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -10,6 +11,7 @@ public final class CommitRecordDecoder {
     /** A complete record with a verified hash, and the changelog offset of its first part. */
     public record Decoded(CommitRecord record, long offset) {}
 
+    private final NameCache names = new NameCache();
     private boolean hasSeenLeadingPart;
     private @Nullable ByteWriter body;
     private long firstOffset;
@@ -46,7 +48,7 @@ public final class CommitRecordDecoder {
                     + remainingCount + " more, expected part " + nextIndex);
         }
         if (index == 0 && remainingCount == 0) {
-            return new Decoded(EncodedCommitRecord.decode(input), offset);
+            return new Decoded(EncodedCommitRecord.decode(input, names), offset);
         }
         if (body == null) {
             body = new ByteWriter(input.getRemaining());
@@ -61,6 +63,6 @@ public final class CommitRecordDecoder {
         ByteReader joined = new ByteReader(body.getArray(), 0, body.getLength());
         body = null;
         nextIndex = 0;
-        return new Decoded(EncodedCommitRecord.decode(joined), firstOffset);
+        return new Decoded(EncodedCommitRecord.decode(joined, names), firstOffset);
     }
 }

@@ -45,17 +45,18 @@ public final class EncodedCommitRecord implements CommitRecord {
     private final int end;
     private final CommitHeader header;
     private final int flags;
-    private final List<TableSection> sections = new ArrayList<>(2);
+    private final List<TableSection> sections = new ArrayList<>(4);
 
-    private EncodedCommitRecord(byte[] array, int start, int end, CommitHash hash) {
+    private EncodedCommitRecord(byte[] array, int start, int end, CommitHash hash, NameCache names) {
         this.array = array;
         this.start = start;
         this.end = end;
         ByteReader input = new ByteReader(array, start, end - HASH_BYTES);
-        header = HeaderCodec.readHeader(input, hash);
+        names.rewind();
+        header = HeaderCodec.readHeader(input, hash, names);
         flags = input.readVarIntAtMost(RESET_FLAG | CONTINUED_FLAG);
         for (int count = input.readCount(); count > 0; count--) {
-            StoreDefinition definition = HeaderCodec.readDefinition(input);
+            StoreDefinition definition = HeaderCodec.readDefinition(input, names);
             int sectionStart = input.skip(input.readVarInt());
             sections.add(new TableSection(definition, array, sectionStart, input.getPosition()));
         }
@@ -95,18 +96,18 @@ public final class EncodedCommitRecord implements CommitRecord {
         }
         CommitHash hash = computeHash(body.getArray(), 0, body.getLength());
         HeaderCodec.writeHash(body, hash);
-        return new EncodedCommitRecord(body.getArray(), 0, body.getLength(), hash);
+        return new EncodedCommitRecord(body.getArray(), 0, body.getLength(), hash, new NameCache());
     }
 
     /** Verifies and parses the remaining bytes of {@code body}, which the record keeps. */
-    public static EncodedCommitRecord decode(ByteReader body) {
+    public static EncodedCommitRecord decode(ByteReader body, NameCache names) {
         int start = body.skip(body.getRemaining() - HASH_BYTES);
         CommitHash actual = computeHash(body.getArray(), start, body.getPosition() - start);
         CommitHash expected = HeaderCodec.readHash(body);
         if (!actual.equals(expected)) {
             throw new CorruptionException("commit record has hash " + actual + ", expected " + expected);
         }
-        return new EncodedCommitRecord(body.getArray(), start, body.getPosition(), actual);
+        return new EncodedCommitRecord(body.getArray(), start, body.getPosition(), actual, names);
     }
 
     @Override

@@ -39,7 +39,7 @@ public final class HeaderCodec {
         output.writeVarLong(header.rebuildStart().offset());
     }
 
-    public static CommitHeader readHeader(ByteReader input, CommitHash hash) {
+    public static CommitHeader readHeader(ByteReader input, CommitHash hash, NameCache names) {
         long sequence = input.readVarLong();
         CommitHash parentHash = readHash(input);
         UUID sessionId = input.readUuid();
@@ -47,7 +47,7 @@ public final class HeaderCodec {
         long streamTimeMs = input.readSignedVarLong();
         SortedMap<String, InputPosition> positions = new TreeMap<>();
         for (int count = input.readCount(); count > 0; count--) {
-            positions.put(input.readString(), new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
+            positions.put(names.readName(input), new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
         }
         long rebuildAge = input.readVarLong();
         if (rebuildAge < 0 || rebuildAge >= sequence) {
@@ -79,8 +79,8 @@ public final class HeaderCodec {
         output.writeVarLong(definition.windowSeconds());
     }
 
-    public static StoreDefinition readDefinition(ByteReader input) {
-        String name = input.readString();
+    public static StoreDefinition readDefinition(ByteReader input, NameCache names) {
+        String name = names.readName(input);
         int code = input.readByte();
         StoreDefinition.Kind kind = switch (code) {
             case KEY_VALUE -> StoreDefinition.Kind.KEY_VALUE;

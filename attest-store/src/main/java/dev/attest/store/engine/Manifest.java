@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.commit.NameCache;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
@@ -77,11 +78,12 @@ record Manifest(TaskIdentity identity, AppliedRange range, List<TableEntry> tabl
         TaskIdentity identity = new TaskIdentity(input.readString(), input.readUuid(), input.readVarInt());
         long baseSequence = input.readVarLong();
         boolean isPartial = input.readVarIntAtMost(1) == 1;
+        NameCache names = new NameCache();
         CommitPoint commit =
-                new CommitPoint(HeaderCodec.readHeader(input, HeaderCodec.readHash(input)), input.readVarLong());
+                new CommitPoint(HeaderCodec.readHeader(input, HeaderCodec.readHash(input), names), input.readVarLong());
         List<TableEntry> tables = new ArrayList<>();
         for (int tableCount = input.readCount(); tableCount > 0; tableCount--) {
-            StoreDefinition definition = HeaderCodec.readDefinition(input);
+            StoreDefinition definition = HeaderCodec.readDefinition(input, names);
             List<FileReference> files = new ArrayList<>();
             for (int fileCount = input.readCount(); fileCount > 0; fileCount--) {
                 files.add(FileReference.readFrom(input));

@@ -61,6 +61,11 @@ public final class ByteReader {
     }
 
     public long readVarLong() {
+        // Small enough to be inlined everywhere.
+        return position < limit && array[position] >= 0 ? array[position++] : readLongVarLong();
+    }
+
+    private long readLongVarLong() {
         long value = 0;
         for (int shift = 0; shift < 64; shift += 7) {
             int next = readByte();

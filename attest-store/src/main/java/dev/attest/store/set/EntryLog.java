@@ -1,18 +1,17 @@
 package dev.attest.store.set;
 
 import dev.attest.store.io.Bytes;
-import java.util.Arrays;
 
 /**
  * Entries on the heap in insertion order, each identified by its byte offset. Any thread may read a log that is no longer
  * appended to.
  *
  * <pre>
- * entry: stamp &lt;&lt; 16 | shape (8 bytes), key code (4), packed member
+ * entry: stamp &lt;&lt; 16 | shape (8 bytes), key code (4), hash prefix (4), packed member
  * </pre>
  */
 final class EntryLog {
-    static final int HEADER_BYTES = 12;
+    static final int HEADER_BYTES = 16;
 
     private final PairHasher hasher;
     private final KeyDictionary keys;
@@ -45,16 +44,29 @@ final class EntryLog {
         int offset = length;
         length = Math.addExact(offset, HEADER_BYTES + Members.getLength(shape));
         if (length > array.length) {
-            array = Arrays.copyOf(array, Capacities.chooseCapacity(length, expectedLength));
+            growArray(offset);
         }
         Bytes.putLong(array, offset, stamp << 16 | shape);
-        Bytes.putInt(array, offset + 8, keyCode);
+        Bytes.putLong(array, offset + 8, (long) PairHasher.getPrefix(hash) << 32 | keyCode);
         Members.copy(shape, member, memberOffset, array, offset + HEADER_BYTES);
         entryCount++;
         digest += PairHasher.getDigestTerm(hash, stamp);
         minStamp = Math.min(minStamp, stamp);
         maxStamp = Math.max(maxStamp, stamp);
         return offset;
+    }
+
+    private void growArray(int usedLength) {
+        byte[] previous = array;
+        array = LargeArrays.acquireArray(Capacities.chooseCapacity(length, expectedLength));
+        System.arraycopy(previous, 0, array, 0, usedLength);
+        LargeArrays.releaseArray(previous);
+    }
+
+    /** Ends the use of the entries. */
+    void releaseArray() {
+        LargeArrays.releaseArray(array);
+        array = Bytes.EMPTY;
     }
 
     PairHasher getHasher() {
@@ -95,15 +107,35 @@ final class EntryLog {
     }
 
     long getStamp(int offset) {
-        return Bytes.getLong(array, offset) >>> 16;
+        return getStamp(array, offset);
     }
 
     int getShape(int offset) {
-        return (int) Bytes.getLong(array, offset) & 0xFFFF;
+        return getShape(array, offset);
     }
 
     int getKeyCode(int offset) {
-        return Bytes.getInt(array, offset + 8);
+        return getKeyCode(array, offset);
+    }
+
+    static long getStamp(byte[] entries, int offset) {
+        return Bytes.getLong(entries, offset) >>> 16;
+    }
+
+    static int getShape(byte[] entries, int offset) {
+        return Bytes.getInt(entries, offset) & 0xFFFF;
+    }
+
+    static int getKeyCode(byte[] entries, int offset) {
+        return Bytes.getInt(entries, offset + 8);
+    }
+
+    static int getPrefix(byte[] entries, int offset) {
+        return Bytes.getInt(entries, offset + 12);
+    }
+
+    static int getEntryBytes(byte[] entries, int offset) {
+        return HEADER_BYTES + Members.getLength(getShape(entries, offset));
     }
 
     static int getMemberOffset(int offset) {
@@ -111,7 +143,7 @@ final class EntryLog {
     }
 
     int getNextOffset(int offset) {
-        return offset + HEADER_BYTES + Members.getLength(getShape(offset));
+        return offset + getEntryBytes(array, offset);
     }
 
     long computeHash(int offset) {

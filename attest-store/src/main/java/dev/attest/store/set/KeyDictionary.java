@@ -8,6 +8,9 @@ import java.util.Arrays;
 final class KeyDictionary {
     static final int ABSENT = -1;
 
+    /** The number of keys whose cache misses overlap. */
+    private static final int READ_CHUNK_SIZE = 32;
+
     private final ByteWriter keys = new ByteWriter(0);
     private int[] offsets = new int[3];
     private long[] hashes = new long[2];
@@ -16,6 +19,9 @@ final class KeyDictionary {
 
     private int keyCount;
     private final int expectedKeyCount;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
+    private long loadedSum;
 
     KeyDictionary() {
         this(0);
@@ -108,11 +114,26 @@ final class KeyDictionary {
         output.writeBytes(keys.getArray(), offsets[code], getLength(code));
     }
 
-    /** Reads what {@link #writeKey} wrote and returns the key's code in this dictionary. */
-    int readKey(ByteReader input, PairHasher hasher) {
-        int length = input.readVarIntAtMost(Members.MAX_PAIR_BYTES);
-        int offset = input.skip(length);
-        return findOrAddKey(hasher.hashKey(input.getArray(), offset, length), input.getArray(), offset, length);
+    /** Reads {@code count} results of {@link #writeKey}, and returns the keys' codes in this dictionary. */
+    int[] readKeys(ByteReader input, int count, PairHasher hasher) {
+        int[] codes = new int[count];
+        int[] lengths = new int[Math.min(READ_CHUNK_SIZE, count)];
+        long[] keyHashes = new long[lengths.length];
+        byte[] array = input.getArray();
+        for (int start = 0; start < count; start += READ_CHUNK_SIZE) {
+            int size = Math.min(READ_CHUNK_SIZE, count - start);
+            for (int index = 0; index < size; index++) {
+                lengths[index] = input.readVarIntAtMost(Members.MAX_PAIR_BYTES);
+                // Holds the key's offset until its code is known.
+                codes[start + index] = input.skip(lengths[index]);
+                keyHashes[index] = hasher.hashKey(array, codes[start + index], lengths[index]);
+            }
+            loadedSum = loadKeys(keyHashes, 0, size);
+            for (int index = 0; index < size; index++) {
+                codes[start + index] = findOrAddKey(keyHashes[index], array, codes[start + index], lengths[index]);
+            }
+        }
+        return codes;
     }
 
     private void growArrays() {

@@ -13,8 +13,8 @@ final class Memtable {
 
     private static final int GROUP_SIZE = 8;
     private static final int MAX_ENTRIES_PER_GROUP = 5;
-    /** The larger of the index and the arrays that a flush sorts. */
-    private static final int INDEX_BYTES_PER_ENTRY = 16;
+    /** The index, with room to grow. */
+    private static final int INDEX_BYTES_PER_ENTRY = 12;
 
     private static final long ONES = 0x0101010101010101L;
     private static final long LOW_BITS = 0x7F * ONES;

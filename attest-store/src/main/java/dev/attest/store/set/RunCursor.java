@@ -78,9 +78,7 @@ final class RunCursor extends EntryCursor {
         RunLayout layout = run.getLayout();
         ByteReader input = run.getFile().read(layout.getDictionaryStart(), layout.dictionaryBytes());
         KeyDictionary keys = new KeyDictionary();
-        for (int code = 0; code < layout.keyCount(); code++) {
-            keys.readKey(input, hasher);
-        }
+        keys.readKeys(input, layout.keyCount(), hasher);
         input.requireEnd();
         return keys;
     }

@@ -44,7 +44,10 @@ final class RunMerger {
                 log.getMaxStamp(),
                 log.getEntryCount(),
                 log.getKeys().getKeyCount());
-        return new RunMerger(List.of(new SortedLogCursor(log)), writer, expiryFloor).writeRun();
+        SortedLogCursor cursor = new SortedLogCursor(log);
+        Run run = new RunMerger(List.of(cursor), writer, expiryFloor).writeRun();
+        cursor.releaseArray();
+        return run;
     }
 
     /** {@code runs} must have a stamp of at least {@code expiryFloor}. */

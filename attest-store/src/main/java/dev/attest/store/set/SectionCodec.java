@@ -55,10 +55,7 @@ final class SectionCodec {
     static long readEntries(ByteReader input, SetState state, EntryLog target) {
         KeyDictionary keys = target.getKeys();
         PairHasher hasher = target.getHasher();
-        int[] keyCodes = new int[input.readVarIntAtMost(input.getRemaining())];
-        for (int index = 0; index < keyCodes.length; index++) {
-            keyCodes[index] = keys.readKey(input, hasher);
-        }
+        int[] keyCodes = keys.readKeys(input, input.readVarIntAtMost(input.getRemaining()), hasher);
         long stamp = state.expiryFloor();
         long maxStamp = SetState.NO_STAMP;
         while (input.getRemaining() > 0) {

@@ -169,6 +169,7 @@ final class SetTable implements WindowedSetTable {
                 run -> {
                     runs.addFlushedRun(run, consumed);
                     frozenMemtable = null;
+                    log.releaseArray();
                     flushedState = frozenState;
                     flushedLiveCommits = frozenLiveCommits;
                     verifyRunTallies();

@@ -1,82 +1,168 @@
 package dev.attest.store.set;
 
+import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
-/** Reads a frozen {@link EntryLog} in hash order. */
+/**
+ * Reads an {@link EntryLog} in hash order. It copies the entries into partitions by the highest bits of their hash, and
+ * sorts one partition at a time. A partition fits the CPU cache, so main memory is accessed only sequentially.
+ */
 final class SortedLogCursor extends EntryCursor {
-    private static final int MIN_RADIX_SORT_SIZE = 1024;
-    private static final int DIGIT_BITS = 11;
-    private static final int CHUNK_SIZE = 64;
+    private static final int PREFIX_BITS = 31;
+    private static final int PARTITION_BYTES = 128 << 10;
+    private static final int UUID_ENTRY_BYTES = EntryLog.HEADER_BYTES + Members.UUID_BYTES;
 
-    private final EntryLog log;
-    /** Each value is a hash prefix and then an entry offset. */
+    /** Only equal or crafted hashes exceed this, and would make the insertion sort quadratic. */
+    private static final int MAX_BUCKET_SIZE = 32;
+
+    private final PairHasher hasher;
+    private final int partitionBits;
+
+    /** The offset after each partition in {@link #array}. */
+    private final int[] partitionEnds;
+
+    private final int[] partitionSizes;
+    private int nextPartition;
+
+    /** The entries of the current partition. Each value is a hash prefix and then an entry offset. */
     private final long[] order;
 
+    private final long[] unsorted;
+    private final int[] bucketStarts;
+    private int orderSize;
     private int index;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of loadChunk.
-    private long loadedSum;
-
     SortedLogCursor(EntryLog log) {
-        super(log.getKeys(), log.getArray(), log.getTally(), "the memtable");
-        this.log = log;
-        long[] values = new long[log.getEntryCount()];
-        for (int entry = 0, offset = 0; entry < values.length; entry++, offset = log.getNextOffset(offset)) {
-            values[entry] = (long) PairHasher.getPrefix(log.computeHash(offset)) << 32 | offset;
+        super(log.getKeys(), LargeArrays.acquireArray(log.getLength()), log.getTally(), "the memtable");
+        hasher = log.getHasher();
+        partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(log.getLength() / PARTITION_BYTES);
+        partitionEnds = new int[1 << partitionBits];
+        partitionSizes = new int[1 << partitionBits];
+        // Short calls let the JIT compiler replace the loops sooner than on-stack replacement would.
+        for (int offset = 0; offset < log.getLength(); ) {
+            offset = countEntries(log.getArray(), offset, Math.min(log.getLength(), offset + PARTITION_BYTES));
         }
-        order = sortValues(values);
+        convertSizesToStarts(partitionEnds, partitionEnds.length);
+        for (int offset = 0; offset < log.getLength(); ) {
+            offset = copyEntries(log.getArray(), offset, Math.min(log.getLength(), offset + PARTITION_BYTES));
+        }
+        order = new long[Arrays.stream(partitionSizes).max().orElseThrow()];
+        unsorted = new long[order.length];
+        bucketStarts = new int[1 << getBucketBits(order.length)];
     }
 
     @Override
     boolean readEntry() {
-        if (index == order.length) {
+        if (index == orderSize && !sortNextPartition()) {
             return false;
         }
-        if (index % CHUNK_SIZE == 0) {
-            loadChunk();
-        }
         int offset = (int) order[index++];
-        hash = log.computeHash(offset);
-        stamp = log.getStamp(offset);
-        shape = log.getShape(offset);
+        stamp = EntryLog.getStamp(array, offset);
+        shape = EntryLog.getShape(array, offset);
         memberOffset = EntryLog.getMemberOffset(offset);
-        keyCode = log.getKeyCode(offset);
+        keyCode = EntryLog.getKeyCode(array, offset);
+        hash = hasher.hashPair(keys.getHash(keyCode), shape, array, memberOffset);
         return true;
     }
 
-    /** Loads the next entries independently of each other, so that their cache misses overlap. */
-    private void loadChunk() {
-        long sum = 0;
-        for (int next = index, end = Math.min(order.length, index + CHUNK_SIZE); next < end; next++) {
-            int offset = (int) order[next];
-            sum += array[offset] + array[Math.min(array.length - 1, offset + 27)];
-        }
-        loadedSum = sum;
+    /** Ends the use of this cursor. */
+    void releaseArray() {
+        LargeArrays.releaseArray(array);
     }
 
-    private static long[] sortValues(long[] values) {
-        if (values.length < MIN_RADIX_SORT_SIZE) {
-            Arrays.sort(values);
-            return values;
+    private int countEntries(byte[] entries, int offset, int end) {
+        while (offset < end) {
+            int partition = EntryLog.getPrefix(entries, offset) >>> (PREFIX_BITS - partitionBits);
+            int byteCount = EntryLog.getEntryBytes(entries, offset);
+            partitionEnds[partition] += byteCount;
+            partitionSizes[partition]++;
+            offset += byteCount;
         }
-        long[] sorted = new long[values.length];
-        sortByDigit(values, sorted, 32);
-        sortByDigit(sorted, values, 32 + DIGIT_BITS);
-        sortByDigit(values, sorted, 32 + 2 * DIGIT_BITS);
-        return sorted;
+        return offset;
     }
 
-    private static void sortByDigit(long[] source, long[] target, int shift) {
-        int mask = (1 << DIGIT_BITS) - 1;
-        int[] starts = new int[mask + 2];
-        for (long value : source) {
-            starts[((int) (value >>> shift) & mask) + 1]++;
+    private int copyEntries(byte[] entries, int offset, int end) {
+        while (offset < end) {
+            int partition = EntryLog.getPrefix(entries, offset) >>> (PREFIX_BITS - partitionBits);
+            int byteCount = EntryLog.getEntryBytes(entries, offset);
+            int target = partitionEnds[partition];
+            partitionEnds[partition] = target + byteCount;
+            if (byteCount == UUID_ENTRY_BYTES) {
+                for (int word = 0; word < UUID_ENTRY_BYTES; word += Long.BYTES) {
+                    Bytes.putLong(array, target + word, Bytes.getLong(entries, offset + word));
+                }
+            } else {
+                System.arraycopy(entries, offset, array, target, byteCount);
+            }
+            offset += byteCount;
         }
-        for (int digit = 0; digit <= mask; digit++) {
-            starts[digit + 1] += starts[digit];
+        return offset;
+    }
+
+    /** Distributes the entries over buckets of less than one entry on average, and then orders the buckets' entries. */
+    private boolean sortNextPartition() {
+        while (nextPartition < partitionSizes.length && partitionSizes[nextPartition] == 0) {
+            nextPartition++;
         }
-        for (long value : source) {
-            target[starts[(int) (value >>> shift) & mask]++] = value;
+        if (nextPartition == partitionSizes.length) {
+            return false;
         }
+        int start = nextPartition == 0 ? 0 : partitionEnds[nextPartition - 1];
+        orderSize = partitionSizes[nextPartition++];
+        index = 0;
+        int bucketCount = 1 << getBucketBits(orderSize);
+        int shift = Integer.SIZE + PREFIX_BITS - partitionBits - getBucketBits(orderSize);
+        Arrays.fill(bucketStarts, 0, bucketCount, 0);
+        countBuckets(start, shift, bucketCount - 1);
+        int maxBucketSize = convertSizesToStarts(bucketStarts, bucketCount);
+        fillBuckets(shift, bucketCount - 1);
+        if (maxBucketSize > MAX_BUCKET_SIZE) {
+            Arrays.sort(order, 0, orderSize);
+        } else {
+            sortByInsertion();
+        }
+        return true;
+    }
+
+    private void countBuckets(int offset, int shift, int mask) {
+        for (int entry = 0; entry < orderSize; entry++) {
+            long value = (long) EntryLog.getPrefix(array, offset) << Integer.SIZE | offset;
+            unsorted[entry] = value;
+            bucketStarts[(int) (value >>> shift) & mask]++;
+            offset += EntryLog.getEntryBytes(array, offset);
+        }
+    }
+
+    private void fillBuckets(int shift, int mask) {
+        for (int entry = 0; entry < orderSize; entry++) {
+            order[bucketStarts[(int) (unsorted[entry] >>> shift) & mask]++] = unsorted[entry];
+        }
+    }
+
+    private void sortByInsertion() {
+        for (int entry = 1; entry < orderSize; entry++) {
+            long value = order[entry];
+            int position = entry;
+            for (; position > 0 && order[position - 1] > value; position--) {
+                order[position] = order[position - 1];
+            }
+            order[position] = value;
+        }
+    }
+
+    private int getBucketBits(int entryCount) {
+        return Math.min(PREFIX_BITS - partitionBits, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(entryCount));
+    }
+
+    /** Replaces each of the first {@code count} sizes by the sum of those before it, and returns the largest. */
+    private static int convertSizesToStarts(int[] sizes, int count) {
+        int maxSize = 0;
+        for (int position = 0, start = 0; position < count; position++) {
+            int size = sizes[position];
+            sizes[position] = start;
+            start += size;
+            maxSize = Math.max(maxSize, size);
+        }
+        return maxSize;
     }
 }
