@@ -1,14 +1,13 @@
 package dev.attest.changelog;
 
-import dev.attest.store.io.ByteReader;
-import dev.attest.log.FetchedRecords;
 import dev.attest.log.Cursor;
+import dev.attest.log.FetchedRecords;
 import dev.attest.log.PositionLostException;
 import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputPosition;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import dev.attest.store.io.ByteReader;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 

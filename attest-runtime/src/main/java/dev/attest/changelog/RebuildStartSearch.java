@@ -1,10 +1,10 @@
 package dev.attest.changelog;
 
-import dev.attest.store.CommitRecord;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.attest.task;
 
-import dev.attest.store.CommitRecord;
 import dev.attest.changelog.Barrier;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
@@ -11,6 +10,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.TaskStore;
 import java.util.Objects;
@@ -118,7 +118,8 @@ final class Follower implements AutoCloseable {
                 store.apply(commit);
                 appliedCount++;
                 if (rebuildEnd != null
-                        && commit.record().getHeader().sequence() >= rebuildEnd.getHeader().sequence()) {
+                        && commit.record().getHeader().sequence()
+                                >= rebuildEnd.getHeader().sequence()) {
                     rebuildEnd = null;
                 }
             }

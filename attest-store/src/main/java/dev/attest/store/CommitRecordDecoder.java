@@ -1,7 +1,7 @@
 package dev.attest.store;
 
-import dev.attest.store.commit.NameCache;
 import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.NameCache;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import org.jspecify.annotations.Nullable;

@@ -87,7 +87,11 @@ final class StoreProcess implements AutoCloseable {
     /** Replays the tail, or rebuilds an empty store from the rebuild start. */
     void catchUp(ModelLog log) {
         CommitPoint last = store.getLastCommit();
-        for (CommittedRecord record : log.readFrom(last == null ? log.getRebuildOffset() : last.offset() + 1)) {
+        List<CommittedRecord> records = log.readFrom(last == null ? log.getRebuildOffset() : last.offset() + 1);
+        if (last == null && !records.isEmpty()) {
+            store.planRebuild(records.get(records.size() - 1).record());
+        }
+        for (CommittedRecord record : records) {
             store.apply(record);
             runMaintenance(random.nextInt(3));
         }

@@ -47,7 +47,8 @@ public final class HeaderCodec {
         long streamTimeMs = input.readSignedVarLong();
         SortedMap<String, InputPosition> positions = new TreeMap<>();
         for (int count = input.readCount(); count > 0; count--) {
-            positions.put(names.readName(input), new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
+            positions.put(
+                    names.readName(input), new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
         }
         long rebuildAge = input.readVarLong();
         if (rebuildAge < 0 || rebuildAge >= sequence) {

@@ -11,7 +11,6 @@ import dev.attest.store.CommitPoint;
 record AppliedRange(long baseSequence, CommitPoint lastCommit, boolean isPartial) {
     /** Returns whether the commits yield the whole state at the last one. */
     boolean isComplete() {
-        return !isPartial
-                && baseSequence <= lastCommit.header().rebuildStart().sequence();
+        return !isPartial && baseSequence <= lastCommit.header().rebuildStart().sequence();
     }
 }

@@ -1,12 +1,12 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.RebuildStart;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueReader;
+import dev.attest.store.RebuildStart;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.WindowedSetReader;

@@ -1,6 +1,5 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.commit.NameCache;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
@@ -8,6 +7,7 @@ import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.commit.HeaderCodec;
+import dev.attest.store.commit.NameCache;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;

@@ -123,21 +123,21 @@ final class TaskState implements StateReader, AutoCloseable {
             Store store = stores.get(definition.name());
             if (store == null || !store.definition().equals(definition)) {
                 store = new Store(
-                        definition,
-                        sealer != null ? sealer.getTable(definition.name()) : getOrCreateTable(definition));
+                        definition, sealer != null ? sealer.getTable(definition.name()) : getOrCreateTable(definition));
                 stores.put(definition.name(), store);
             }
             store.table().apply(commit, definition, section.openReader(), sealer != null);
         }
+        long baseSequence = range == null ? header.sequence() : range.baseSequence();
         range = new AppliedRange(
-                range == null ? header.sequence() : range.baseSequence(),
+                baseSequence,
                 new CommitPoint(header, offset),
-                record.isContinued() || header.sequence() < plan.endSequence() || hasIncompleteTable());
+                record.isContinued() || header.sequence() < plan.endSequence() || lacksSkippedChanges(baseSequence));
     }
 
-    private boolean hasIncompleteTable() {
+    private boolean lacksSkippedChanges(long baseSequence) {
         for (Store store : stores.values()) {
-            if (store.table() instanceof KeyValueTable table && !table.isComplete()) {
+            if (store.table() instanceof KeyValueTable table && table.lacksSkippedChanges(baseSequence)) {
                 return true;
             }
         }

@@ -74,8 +74,12 @@ public final class KeyValueTable implements Table {
         firstNeededSequence = sequence;
     }
 
-    /** Returns whether the applied sections include a whole sweep. */
-    public boolean isComplete() {
+    /** Returns whether sections from {@code copyBaseSequence} on were skipped, and no sweep has replaced them yet. */
+    public boolean lacksSkippedChanges(long copyBaseSequence) {
+        return baseSequence > copyBaseSequence && !isComplete();
+    }
+
+    private boolean isComplete() {
         return baseSequence != 0 && baseSequence <= state.getRebuildStart().sequence();
     }
 

@@ -54,7 +54,8 @@ record MergePolicy(int fanIn, long maxEntryCount) {
             return takeSmallest(smallRuns);
         }
         for (Map.Entry<Long, List<Run>> generation : generations.entrySet()) {
-            boolean isGrowing = !isComplete || generation.getKey().equals(generations.lastKey())
+            boolean isGrowing = !isComplete
+                    || generation.getKey().equals(generations.lastKey())
                     || generation.getKey() == Math.floorDiv(lastFlushedStamp, generationSeconds);
             List<Run> inputs = isGrowing
                     ? selectTier(generation.getValue(), minInputCount)

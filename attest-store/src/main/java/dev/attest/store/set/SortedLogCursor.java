@@ -151,7 +151,7 @@ final class SortedLogCursor extends EntryCursor {
     }
 
     private int getBucketBits(int entryCount) {
-        return Math.min(PREFIX_BITS - partitionBits, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(entryCount));
+        return Math.min(PREFIX_BITS - partitionBits, Integer.SIZE - Integer.numberOfLeadingZeros(entryCount));
     }
 
     /** Replaces each of the first {@code count} sizes by the sum of those before it, and returns the largest. */
