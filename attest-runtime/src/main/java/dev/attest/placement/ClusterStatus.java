@@ -20,11 +20,13 @@ public record ClusterStatus(@Nullable WorkerId coordinator, List<Worker> workers
     /**
      * One task.
      *
+     * @param leader the broker that leads its changelog partition, or -1
      * @param owner null if the task is not placed
      * @param haltReason the reason of a published halt, which binds every copy
      */
     public record Task(
             int partition,
+            int leader,
             @Nullable Copy owner,
             List<Copy> standbys,
             @Nullable String haltReason) {}

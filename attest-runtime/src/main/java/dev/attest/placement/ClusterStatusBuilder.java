@@ -23,7 +23,7 @@ final class ClusterStatusBuilder {
     private ClusterStatusBuilder() {}
 
     static ClusterStatus build(
-            int taskCount, @Nullable WorkerId coordinator, List<Peer> livePeers, ControlView control) {
+            List<Integer> leaders, @Nullable WorkerId coordinator, List<Peer> livePeers, ControlView control) {
         ClusterStatusBuilder builder = new ClusterStatusBuilder();
         livePeers.forEach(builder::addWorker);
         return new ClusterStatus(
@@ -31,8 +31,9 @@ final class ClusterStatusBuilder {
                 builder.workers.values().stream()
                         .sorted(Comparator.comparing(ClusterStatus.Worker::name))
                         .toList(),
-                IntStream.range(0, taskCount)
-                        .mapToObj(partition -> builder.createTask(partition, control.getTask(partition)))
+                IntStream.range(0, leaders.size())
+                        .mapToObj(partition ->
+                                builder.createTask(partition, leaders.get(partition), control.getTask(partition)))
                         .toList());
     }
 
@@ -54,15 +55,16 @@ final class ClusterStatusBuilder {
         }
     }
 
-    private ClusterStatus.Task createTask(int partition, TaskControl task) {
+    private ClusterStatus.Task createTask(int partition, int leader, TaskControl task) {
         String haltReason = task.halt() == null ? null : task.halt().reason();
         if (task.placement() == null) {
-            return new ClusterStatus.Task(partition, null, List.of(), haltReason);
+            return new ClusterStatus.Task(partition, leader, null, List.of(), haltReason);
         }
         ControlRecord.Placement placement = task.placement().value();
         WorkerId owner = placement.owner();
         return new ClusterStatus.Task(
                 partition,
+                leader,
                 owner == null ? null : createCopy(owner, partition),
                 placement.standbys().stream()
                         .map(standby -> createCopy(standby, partition))

@@ -78,7 +78,7 @@ public final class ClusterStatusReader {
             // Placements should be as recent as the reports.
             readControl(cursor);
         }
-        return Optional.of(createStatus(changelog.getPartitionCount()));
+        return Optional.of(createStatus(changelog.leaders()));
     }
 
     private Cursor openCursor(LogReader reader, TopicPartition partition, long offset) {
@@ -171,13 +171,13 @@ public final class ClusterStatusReader {
         return beacon == null ? null : Leadership.decode(beacon.value());
     }
 
-    private ClusterStatus createStatus(int taskCount) {
+    private ClusterStatus createStatus(List<Integer> leaders) {
         List<Peer> livePeers = peers.values().stream()
                 .filter(peer -> liveWorkers.contains(peer.id))
                 .toList();
         Leadership leadership = findLeadership();
         return ClusterStatusBuilder.build(
-                taskCount,
+                leaders,
                 leadership == null
                         ? null
                         : leadership.succession().stream().findFirst().orElse(null),

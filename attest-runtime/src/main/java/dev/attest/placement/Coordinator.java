@@ -31,15 +31,6 @@ final class Coordinator {
     /** The time for which a dead worker is expected to return with its disk. */
     private static final long RETURN_TIMEOUT_MS = 20_000;
 
-    /** The time for which partition leaders must stay put before tasks follow them; a broker restart is shorter. */
-    private static final long LEADER_STABILITY_MS = 120_000;
-
-    /** After a restart of the cluster, how long tasks wait for their disks since the last join, in failure timeouts. */
-    private static final int RESTART_WAIT_FACTOR = 5;
-
-    /** The longest wait for further workers at a start of the cluster, in failure timeouts. */
-    private static final int MAX_START_WAIT_FACTOR = 15;
-
     /** The time that a live worker has to release a task, in progress timeouts. A hung worker is evicted sooner. */
     private static final int RELEASE_TIMEOUT_FACTOR = 2;
 
@@ -48,6 +39,7 @@ final class Coordinator {
     private final PlacementContext context;
     private final FailureDetector detector;
     private final LoadTracker loads;
+    private final FormerOwners formerOwners;
     private final StallDetector stalls;
     private final LeaderTracker leaders;
     private final PlacementWriter writer;
@@ -62,7 +54,8 @@ final class Coordinator {
     private long nextPlanMs = Long.MIN_VALUE / 2;
     private long nextBalanceMs = Long.MIN_VALUE / 2;
 
-    Coordinator(PlacementContext context, FailureDetector detector, LoadTracker loads) {
+    Coordinator(PlacementContext context, FailureDetector detector, LoadTracker loads, FormerOwners formerOwners) {
+        this.formerOwners = formerOwners;
         this.context = context;
         this.detector = detector;
         this.loads = loads;
@@ -134,16 +127,18 @@ final class Coordinator {
                 .filter(peer -> !peer.isDead || namedPeers.contains(peer))
                 .map(peer -> createMember(peer, nowMs))
                 .toList();
-        boolean isStarting = isStarting(namedPeers, livePeers.size(), nowMs);
-        ClusterState.Scope scope = ClusterState.Scope.REPAIR;
-        boolean isSettled =
-                detector.getObservedMs() >= LoadTracker.WARM_UP_MS && nowMs - detector.getLastJoinMs() >= timeoutMs;
-        if (isBalanceDue && isSettled && !isStarting && !hasBrokerFailed) {
-            scope = nowMs - leaders.getLastChangeMs() < LEADER_STABILITY_MS
-                    ? ClusterState.Scope.BALANCE_LOAD
-                    : ClusterState.Scope.GROUP_BY_LEADER;
+        ClusterState.Start start = StartDetector.detectStart(context, detector, namedPeers, livePeers, nowMs);
+        ClusterState.Scope scope = isBalanceDue && start == ClusterState.Start.COMPLETE && !hasBrokerFailed
+                ? selectBalanceScope(nowMs)
+                : ClusterState.Scope.REPAIR;
+        return new ClusterState(members, tasks, context.settings().standbyCount(), start, scope, planCount++);
+    }
+
+    private ClusterState.Scope selectBalanceScope(long nowMs) {
+        if (detector.getObservedMs() < LoadTracker.WARM_UP_MS || nowMs - detector.getLastJoinMs() < timeoutMs) {
+            return ClusterState.Scope.RETURN_TASKS;
         }
-        return new ClusterState(members, tasks, context.settings().standbyCount(), isStarting, scope, planCount++);
+        return leaders.isStable(nowMs) ? ClusterState.Scope.GROUP_BY_LEADER : ClusterState.Scope.BALANCE_LOAD;
     }
 
     private TaskState createTask(int partition, Set<Peer> namedPeers, long nowMs) {
@@ -166,10 +161,12 @@ final class Coordinator {
         }
         return new TaskState(
                 control,
+                nowMs - changeTimesMs[partition] >= timeoutMs,
                 nowMs - changeTimesMs[partition]
                         >= RELEASE_TIMEOUT_FACTOR * context.settings().progressTimeoutMs(),
                 loads.getWeight(partition),
-                leaders.getLeader(partition),
+                leaders.getGroupId(partition),
+                formerOwners.findDirectoryId(partition),
                 moves.get(partition));
     }
 
@@ -188,24 +185,5 @@ final class Coordinator {
             status = Member.Status.LEAVING;
         }
         return new Member(peer.id, status, details.zone(), details.threadCount(), peer.copies);
-    }
-
-    /** Returns whether the cluster is starting for the first time, or restarting with some of its disks still missing. */
-    private boolean isStarting(Set<Peer> namedPeers, int liveCount, long nowMs) {
-        if (detector.getObservedMs() >= MAX_START_WAIT_FACTOR * timeoutMs) {
-            return false;
-        }
-        long quietMs = nowMs - detector.getLastJoinMs();
-        if (namedPeers.isEmpty()) {
-            // A large cluster starts with longer gaps, and a premature placement moves more tasks.
-            return quietMs < Math.min(1 + liveCount / 8, RESTART_WAIT_FACTOR) * timeoutMs;
-        }
-        long directoryCount = namedPeers.stream()
-                .map(peer -> peer.id.directoryId())
-                .distinct()
-                .count();
-        return quietMs < RESTART_WAIT_FACTOR * timeoutMs
-                && directoryCount > liveCount
-                && namedPeers.stream().anyMatch(peer -> peer.heartbeat == null && !peer.isReplaced);
     }
 }

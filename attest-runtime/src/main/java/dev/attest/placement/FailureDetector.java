@@ -39,7 +39,7 @@ final class FailureDetector {
     private long echoSentMs;
     private long echoReadMs;
     private long nextDeadlineMs = Long.MAX_VALUE;
-    private long lastJoinMs;
+    private long lastJoinMs = Long.MIN_VALUE / 2;
     private long lastOutageMs = Long.MIN_VALUE / 2;
     private long changeCount;
 
@@ -56,6 +56,12 @@ final class FailureDetector {
 
     Collection<Peer> getPeers() {
         return peers.values();
+    }
+
+    /** Returns whether {@code id} is known, and neither dead nor leaving. */
+    boolean isActive(WorkerId id) {
+        Peer peer = peers.get(id);
+        return peer != null && !peer.isDead && !peer.isLeaving();
     }
 
     /** Returns the workers that have sent a heartbeat and are not dead. */
@@ -104,7 +110,7 @@ final class FailureDetector {
         } else if (previous == null || peer.isDead) {
             peer.isDead = false;
             peer.isReplaced = false;
-            lastJoinMs = nowMs;
+            lastJoinMs = Math.max(lastJoinMs, previous == null ? nowMs - heartbeat.uptimeMs() : nowMs);
             changeCount++;
             if (previous == null) {
                 peer.startMs = nowMs - heartbeat.uptimeMs();

@@ -1,22 +1,53 @@
 package dev.attest.placement;
 
 import dev.attest.log.LogDescription;
+import dev.attest.log.Topics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Follows the changelog's partition leaders, often enough to notice a broker failure before the progress timeout. */
+/**
+ * Follows the leaders of each task's changelog and output partitions, often enough to notice a broker failure before the
+ * progress timeout.
+ */
 final class LeaderTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
     private static final long REFRESH_INTERVAL_MS = 2_000;
 
+    /** The time for which leaders must stay put before tasks follow them; a quick broker restart is shorter. */
+    private static final long STABILITY_MS = 30_000;
+
+    /** Tasks are grouped by both leaders only if that leaves groups of at least this mean size. */
+    private static final int MIN_GROUP_SIZE = 4;
+
     private final PlacementContext context;
+
+    /** The changelog, then the output topic whose replicas it was given, if there is one. */
+    private final List<String> topicNames;
+
     private @Nullable CompletableFuture<LogDescription> request;
     private long requestMs = Long.MIN_VALUE / 2;
     private long lastChangeMs = Long.MIN_VALUE / 2;
     private List<Integer> leaders = List.of();
+    private List<Integer> outputLeaders = List.of();
+    private int[] groupIds = new int[0];
+    private long splitCount;
+    private long loggedSplitCount;
 
     LeaderTracker(PlacementContext context) {
         this.context = context;
+        Topics topics = context.topics();
+        topicNames = Stream.concat(
+                        Stream.of(topics.getChangelog()),
+                        topics.outputs().stream()
+                                .filter(name -> !topics.managed().contains(name))
+                                .limit(1))
+                .toList();
     }
 
     void refresh(long nowMs) {
@@ -30,34 +61,78 @@ final class LeaderTracker {
             request = null;
         }
         if (request == null && nowMs - requestMs >= REFRESH_INTERVAL_MS) {
-            request = context.log().describeTopics(List.of(context.topics().getChangelog()));
+            request = context.log().describeTopics(topicNames);
             requestMs = nowMs;
+        }
+        if (splitCount > loggedSplitCount && isStable(nowMs)) {
+            LOGGER.warn(
+                    "{} of {} partitions have different leaders in topics {}, so transactions touch more brokers."
+                            + " Assign both topics the same replicas, and elect the preferred leaders",
+                    splitCount,
+                    leaders.size(),
+                    topicNames);
+            loggedSplitCount = splitCount;
         }
     }
 
     private void accept(LogDescription description, long nowMs) {
-        LogDescription.Topic changelog =
-                description.topics().get(context.topics().getChangelog());
+        LogDescription.Topic changelog = description.topics().get(topicNames.get(0));
+        LogDescription.Topic output = description.topics().get(topicNames.get(topicNames.size() - 1));
         if (changelog == null) {
             return;
         }
-        for (int partition = 0; partition < changelog.getPartitionCount(); partition++) {
-            // The first leaders of a new topic are no change.
-            if (getLeader(partition) >= 0
-                    && getLeader(partition) != changelog.leaders().get(partition)) {
-                lastChangeMs = nowMs;
-            }
+        if (output == null || output.getPartitionCount() != changelog.getPartitionCount()) {
+            output = changelog;
+        }
+        if (changelog.leaders().equals(leaders) && output.leaders().equals(outputLeaders)) {
+            return;
+        }
+        if (hasMoved(leaders, changelog.leaders()) || hasMoved(outputLeaders, output.leaders())) {
+            lastChangeMs = nowMs;
         }
         leaders = changelog.leaders();
+        outputLeaders = output.leaders();
+        groupIds = computeGroupIds(leaders, outputLeaders);
+        splitCount = IntStream.range(0, leaders.size())
+                .filter(partition -> !leaders.get(partition).equals(outputLeaders.get(partition)))
+                .count();
+        loggedSplitCount = Math.min(loggedSplitCount, splitCount);
     }
 
-    /** Returns the broker ID, or -1. */
-    int getLeader(int partition) {
-        return partition < leaders.size() ? leaders.get(partition) : -1;
+    /** The first leaders of a new topic are no change. */
+    private static boolean hasMoved(List<Integer> previous, List<Integer> next) {
+        return IntStream.range(0, Math.min(previous.size(), next.size()))
+                .anyMatch(i -> previous.get(i) >= 0 && !previous.get(i).equals(next.get(i)));
+    }
+
+    /** Gives equal IDs to the partitions with the same two leaders, or with the same changelog leader if those are few. */
+    static int[] computeGroupIds(List<Integer> leaders, List<Integer> outputLeaders) {
+        List<Integer> brokers = Stream.concat(leaders.stream(), outputLeaders.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        int[] pairIds = new int[leaders.size()];
+        for (int partition = 0; partition < pairIds.length; partition++) {
+            int first = brokers.indexOf(leaders.get(partition));
+            int second = brokers.indexOf(outputLeaders.get(partition));
+            pairIds[partition] = Math.min(first, second) * brokers.size() + Math.max(first, second);
+        }
+        return Arrays.stream(pairIds).distinct().count() * MIN_GROUP_SIZE <= pairIds.length
+                ? pairIds
+                : leaders.stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    /** Returns a number that is equal for tasks whose transactions touch the same brokers. */
+    int getGroupId(int partition) {
+        return partition < groupIds.length ? groupIds[partition] : -1;
     }
 
     boolean hasLeaderlessPartition() {
         return leaders.contains(-1);
+    }
+
+    boolean isStable(long nowMs) {
+        return nowMs - lastChangeMs >= STABILITY_MS;
     }
 
     long getLastChangeMs() {

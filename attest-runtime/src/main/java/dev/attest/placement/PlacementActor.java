@@ -14,7 +14,8 @@ public final class PlacementActor implements Actor, AutoCloseable {
                 context.settings(),
                 context.clock().getMonotonicMs());
         final LoadTracker loads = new LoadTracker(context.taskCount());
-        final Coordinator coordinator = new Coordinator(context, detector, loads);
+        final FormerOwners formerOwners = new FormerOwners(context, detector);
+        final Coordinator coordinator = new Coordinator(context, detector, loads, formerOwners);
         final HeartbeatReader reader = new HeartbeatReader(context, sender::requestDetails);
 
         long step(long nowMs) {
@@ -33,6 +34,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
                 delayMs = detector.getNextDeadlineMs() - nowMs;
             }
             if (detector.isCurrent(nowMs)) {
+                formerOwners.updateIfDue(nowMs);
                 election.writeBeaconIfDue(detector, nowMs);
                 if (election.hasLease(nowMs)) {
                     delayMs = Math.min(delayMs, coordinator.planIfDue(nowMs));

@@ -47,6 +47,7 @@ final class StatusJson {
         json.writeNumberField("stalled_ms", row.worker().stalledMs());
         json.writeNumberField("running_tasks", row.runningCount());
         json.writeNumberField("standby_tasks", row.standbyCount());
+        json.writeNumberField("brokers", row.brokerCount());
         json.writeEndObject();
     }
 

@@ -13,7 +13,7 @@ final class StatusTable {
     private StatusTable() {}
 
     static String formatStatus(StatusView status) {
-        TextTable workers = new TextTable("WORKER", "ZONE", "RUNNING", "STANDBY", "UPTIME", "ROLE");
+        TextTable workers = new TextTable("WORKER", "ZONE", "RUNNING", "STANDBY", "BROKERS", "UPTIME", "ROLE");
         for (StatusView.WorkerRow row : status.workers()) {
             Duration uptime = Duration.ofMillis(row.worker().uptimeMs());
             workers.addRow(
@@ -21,6 +21,7 @@ final class StatusTable {
                     row.worker().zone(),
                     row.runningCount(),
                     row.standbyCount(),
+                    row.brokerCount(),
                     String.format(
                             Locale.ROOT,
                             "%d:%02d:%02d",

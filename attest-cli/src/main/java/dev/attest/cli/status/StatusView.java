@@ -4,24 +4,30 @@ import dev.attest.control.WorkerId;
 import dev.attest.placement.ClusterStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /** The status of an application at one time. */
 public record StatusView(String applicationId, List<WorkerRow> workers, List<TaskRow> tasks) {
-    /** A live worker. {@code runningCount} and {@code standbyCount} count its copies. */
-    public record WorkerRow(ClusterStatus.Worker worker, boolean isCoordinator, int runningCount, int standbyCount) {}
+    /** A live worker. {@code runningCount} and {@code standbyCount} count its copies, and {@code brokerCount} the changelog leaders of its running tasks. */
+    public record WorkerRow(
+            ClusterStatus.Worker worker, boolean isCoordinator, int runningCount, int standbyCount, int brokerCount) {}
 
     static StatusView createView(String applicationId, ClusterStatus status, IntFunction<Long> changelogStarts) {
         Map<WorkerId, Integer> runningCounts = new HashMap<>();
         Map<WorkerId, Integer> standbyCounts = new HashMap<>();
+        Map<WorkerId, Set<Integer>> leaders = new HashMap<>();
         List<TaskRow> tasks = new ArrayList<>();
         for (ClusterStatus.Task task : status.tasks()) {
             TaskRow row = TaskRow.createRow(task, () -> changelogStarts.apply(task.partition()));
             tasks.add(row);
             if (task.owner() != null && row.isRunning()) {
                 runningCounts.merge(task.owner().workerId(), 1, Integer::sum);
+                leaders.computeIfAbsent(task.owner().workerId(), id -> new HashSet<>())
+                        .add(task.leader());
             }
             task.standbys().forEach(copy -> standbyCounts.merge(copy.workerId(), 1, Integer::sum));
         }
@@ -30,7 +36,8 @@ public record StatusView(String applicationId, List<WorkerRow> workers, List<Tas
                         worker,
                         worker.id().equals(status.coordinator()),
                         runningCounts.getOrDefault(worker.id(), 0),
-                        standbyCounts.getOrDefault(worker.id(), 0)))
+                        standbyCounts.getOrDefault(worker.id(), 0),
+                        leaders.getOrDefault(worker.id(), Set.of()).size()))
                 .toList();
         return new StatusView(applicationId, workers, tasks);
     }

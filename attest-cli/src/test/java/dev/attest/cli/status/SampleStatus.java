@@ -48,7 +48,8 @@ final class SampleStatus {
         };
         ClusterStatus.Copy standby =
                 createCopy(workers.get((partition + 1) % WORKER_COUNT), partition, PhaseName.STANDBY, 0, null);
-        return new ClusterStatus.Task(partition, owner, List.of(standby), partition == 9 ? MARKUP + "\033[2J" : null);
+        return new ClusterStatus.Task(
+                partition, partition % 12, owner, List.of(standby), partition == 9 ? MARKUP + "\033[2J" : null);
     }
 
     private static ClusterStatus.Copy createCopy(

@@ -11,6 +11,7 @@ class StatusFormatTest {
     void showsRebuildProgressAndNoControlCharactersInTheTable() {
         assertThat(StatusTable.formatStatus(status))
                 .startsWith("payments: 2045 of 2048 tasks running on 160 workers")
+                .containsPattern("\nworker-0 +zone-0 +13 +12 +3 +1:02:05 +coordinator\n")
                 .containsPattern("\n5 +ACQUIRING 40% +worker-5 +5 +worker-6 +REBUILD +no manifest\n")
                 .containsPattern("\n13 +WORKER_DOWN ")
                 .doesNotContain("\033");

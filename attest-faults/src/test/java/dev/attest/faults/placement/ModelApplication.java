@@ -40,6 +40,16 @@ final class ModelApplication {
     int placementCount;
     int fenceCount;
 
+    /** Counts the copies that were started on a disk without one, and those of them that an owner had to finish. */
+    int restoreCount;
+
+    int ownerRebuildCount;
+
+    /** The time that an owner needs from its claim to running, and the size of each copy. */
+    long acquisitionMs;
+
+    long copyBytes;
+
     private final Map<WorkerId, ModelWorker> workers = new LinkedHashMap<>();
     private final int standbyCount;
     private List<WorkerId> succession = List.of();
@@ -87,6 +97,8 @@ final class ModelApplication {
         ownerChangeCount = 0;
         placementCount = 0;
         fenceCount = 0;
+        restoreCount = 0;
+        ownerRebuildCount = 0;
     }
 
     UUID createId() {

@@ -17,6 +17,7 @@ import dev.attest.runtime.Loop;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedLog;
 import java.lang.management.ManagementFactory;
@@ -42,8 +43,9 @@ final class ModelWorker extends Loop {
     private static final class Copy {
         PhaseName phase = PhaseName.CLOSED;
         long readyMs;
+        long acquiredMs;
         Claim claim;
-        long processedCount;
+        double processedCount;
     }
 
     final WorkerId id;
@@ -198,8 +200,9 @@ final class ModelWorker extends Loop {
             copy.readyMs = getNowMs() + (disk.contains(partition) || isEmptyLog ? REPLAY_MS : REBUILD_MS);
         }
         boolean isReady = hasReached(copy.readyMs);
-        if (isReady) {
-            disk.add(partition);
+        if (isReady && disk.add(partition) && application.startedPartitions.contains(partition)) {
+            application.restoreCount++;
+            application.ownerRebuildCount += isOwner ? 1 : 0;
         }
         List<Logged<Claim>> others = task.claims().stream()
                 .filter(claim -> !claim.value().equals(copy.claim))
@@ -218,12 +221,13 @@ final class ModelWorker extends Loop {
                     id,
                     task.placement().offset());
             var unused = writer.append(copy.claim);
+            copy.acquiredMs = getNowMs() + application.acquisitionMs;
         }
         if (copy.claim == null) {
             copy.phase = isReady ? PhaseName.STANDBY : PhaseName.RESTORING;
-        } else if (isReady && hasClaim && others.isEmpty()) {
+        } else if (isReady && hasClaim && others.isEmpty() && hasReached(copy.acquiredMs)) {
             copy.phase = PhaseName.RUNNING;
-            copy.processedCount += (long) (application.rates[partition] * (getNowMs() - lastAdvanceMs) / 1000);
+            copy.processedCount += application.rates[partition] * (getNowMs() - lastAdvanceMs) / 1000;
             application.startedPartitions.add(partition);
         } else if (copy.phase != PhaseName.RUNNING) {
             copy.phase = PhaseName.ACQUIRING;
@@ -235,7 +239,19 @@ final class ModelWorker extends Loop {
         copies.forEach((partition, copy) -> {
             long lag = END_OFFSET * Math.max(0, copy.readyMs - getNowMs()) / REBUILD_MS;
             long offset = copy.phase != PhaseName.CLOSED ? END_OFFSET - lag : disk.contains(partition) ? 0 : -1;
-            reports.add(new CopyReport(partition, copy.phase, offset, lag, 0, null, false, copy.processedCount, 0));
+            Verdict verdict = lag > 0 && !disk.contains(partition) && application.startedPartitions.contains(partition)
+                    ? new Verdict(Verdict.Kind.REBUILD, "")
+                    : null;
+            reports.add(new CopyReport(
+                    partition,
+                    copy.phase,
+                    offset,
+                    lag,
+                    0,
+                    verdict,
+                    false,
+                    (long) copy.processedCount,
+                    application.copyBytes));
         });
         return new WorkerReport(Math.max(0, getNowMs() - stalledSinceMs), isLeaving, reports);
     }

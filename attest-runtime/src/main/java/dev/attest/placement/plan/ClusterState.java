@@ -7,15 +7,25 @@ import java.util.List;
  *
  * @param members includes every worker that {@code tasks} name
  * @param tasks by partition
- * @param isStarting whether more workers are about to join, so that tasks without a recent copy should wait
  * @param sequence counts the plans; it varies where a stage with limited work starts, so that no task is always skipped
  */
 public record ClusterState(
-        List<Member> members, List<TaskState> tasks, int standbyCount, boolean isStarting, Scope scope, int sequence) {
+        List<Member> members, List<TaskState> tasks, int standbyCount, Start start, Scope scope, int sequence) {
+    /** What tasks without a running owner wait for while the cluster starts. */
+    public enum Start {
+        /** Workers are joining in quick succession, so each task waits for its owner's disk. */
+        AWAITING_OWNERS,
+        /** More workers may join, so a task waits unless its owner's or a standby's disk is back. */
+        AWAITING_DISKS,
+        COMPLETE
+    }
+
     /** The optional moves that a plan may start. Each scope includes the ones before it. */
     public enum Scope {
         /** None: only failures, departures and missing standbys are handled. */
         REPAIR,
+        /** Tasks go back to restarted workers, which needs neither weights nor a pause between joins. */
+        RETURN_TASKS,
         BALANCE_LOAD,
         GROUP_BY_LEADER
     }

@@ -5,6 +5,7 @@ import dev.attest.control.Logged;
 import dev.attest.control.WorkerId;
 import dev.attest.task.CopyReport;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,11 +16,12 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The mutable placement that the planner's stages edit. */
 final class Draft {
-    /** The workers that one stage may visit in one plan. A plan runs between the coordinator's own heartbeats. */
-    private static final int MAX_VISIT_COUNT = 64_000;
+    /** The workers and tasks that one stage may visit in one plan, which runs between the coordinator's heartbeats. */
+    static final int MAX_VISIT_COUNT = 64_000;
 
     final ClusterState state;
     final List<DraftTask> tasks = new ArrayList<>();
@@ -29,14 +31,23 @@ final class Draft {
 
     private final Map<WorkerId, DraftWorker> workers = new LinkedHashMap<>();
     private final Map<UUID, DraftWorker> candidatesByDirectory = new HashMap<>();
+    private final SortedMap<Integer, LeaderGroup> groupsByLeader = new TreeMap<>();
+    private final boolean hasZones;
+    private final double standbysPerThread;
 
     Draft(ClusterState state) {
         this.state = state;
         for (TaskState task : state.tasks()) {
-            tasks.add(new DraftTask(tasks.size(), task));
+            tasks.add(new DraftTask(
+                    tasks.size(), task, groupsByLeader.computeIfAbsent(task.leader(), leader -> new LeaderGroup())));
         }
         state.members().forEach(this::addWorker);
         tasks.forEach(this::loadPlacement);
+        hasZones = candidates.stream().anyMatch(worker -> !worker.sharesZone(candidates.get(0)));
+        int threadCount = candidates.stream()
+                .mapToInt(worker -> worker.member.threadCount())
+                .sum();
+        standbysPerThread = (double) tasks.size() * state.standbyCount() / Math.max(1, threadCount);
     }
 
     private void addWorker(Member member) {
@@ -88,9 +99,26 @@ final class Draft {
         return state.members().stream().anyMatch(member -> member.status() == status);
     }
 
-    /** Returns how many selections among all workers one stage may make. */
-    int getSelectionLimit() {
-        return Math.max(1, MAX_VISIT_COUNT / Math.max(1, candidates.size()));
+    /** Returns the process on the directory that lost {@code task} through a failure or a shutdown. */
+    @Nullable
+    DraftWorker findFormerOwner(DraftTask task) {
+        return candidatesByDirectory.get(task.state.formerDirectoryId());
+    }
+
+    Collection<LeaderGroup> getGroups() {
+        return groupsByLeader.values();
+    }
+
+    boolean hasZones() {
+        return hasZones;
+    }
+
+    double getStandbysPerThread() {
+        return standbysPerThread;
+    }
+
+    boolean isStarting() {
+        return state.start() != ClusterState.Start.COMPLETE;
     }
 
     /** Returns the tasks, starting at an index that differs from plan to plan. */
@@ -107,11 +135,9 @@ final class Draft {
                 .toList();
     }
 
-    /** Returns whether no worker is about to leave or return, and no owner is about to change. */
-    boolean isStable() {
-        return !hasMember(Member.Status.ABSENT)
-                && !hasMember(Member.Status.LEAVING)
-                && tasks.stream().allMatch(task -> task.getDestination() == task.owner);
+    /** Returns whether a worker is about to leave or return. */
+    boolean isWorkerAway() {
+        return hasMember(Member.Status.ABSENT) || hasMember(Member.Status.LEAVING);
     }
 
     Plan toPlan() {

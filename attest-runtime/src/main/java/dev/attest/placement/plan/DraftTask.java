@@ -17,6 +17,7 @@ final class DraftTask {
 
     final int partition;
     final TaskState state;
+    final LeaderGroup group;
 
     /** The live workers that report a copy. */
     final List<DraftWorker> holders = new ArrayList<>(2);
@@ -35,13 +36,21 @@ final class DraftTask {
 
     private long restoreBytes = MIN_RESTORE_BYTES;
 
-    DraftTask(int partition, TaskState state) {
+    /** Whether this draft has made {@link #target} a standby, so that changing it again wastes nothing. */
+    private boolean isTargetNew;
+
+    DraftTask(int partition, TaskState state, LeaderGroup group) {
+        this.group = group;
+        group.tasks.add(this);
         this.partition = partition;
         this.state = state;
     }
 
     void addCopy(DraftWorker holder, CopyReport copy) {
         holders.add(holder);
+        if (copy.changelogOffset() >= 0) {
+            holder.copiedTasks.add(this);
+        }
         restoreBytes = Math.max(restoreBytes, copy.diskBytes());
     }
 
@@ -53,7 +62,20 @@ final class DraftTask {
 
     /** Returns whether an optional move may start. */
     boolean isMovable() {
-        return target == null && owner != null && owner.hasPhase(this, PhaseName.RUNNING);
+        return (target == null || state.move() == null) && owner != null && owner.hasPhase(this, PhaseName.RUNNING);
+    }
+
+    boolean canMoveTo(DraftWorker receiver) {
+        return isMovable() && receiver.canRun(this) && (receiver.hasRestoreBudget() || isPlacedOn(receiver));
+    }
+
+    /** Starts an optional change of owner. It replaces one that this draft has started. */
+    void moveTo(DraftWorker receiver) {
+        if (isTargetNew && target != null) {
+            removeStandby(target);
+        }
+        isTargetNew = addStandby(receiver);
+        update(owner, receiver == owner ? null : receiver, null);
     }
 
     boolean isPlacedOn(DraftWorker worker) {

@@ -2,10 +2,12 @@ package dev.attest.placement.plan;
 
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A worker and the totals of what a {@link Draft} gives it. {@link DraftTask} keeps the totals up to date. */
@@ -19,7 +21,10 @@ final class DraftWorker {
     final Set<DraftTask> tasks = new LinkedHashSet<>();
 
     /** The number of {@link #tasks} for each broker that leads one. */
-    final SortedMap<Integer, Integer> taskCountsByLeader = new TreeMap<>();
+    final Map<LeaderGroup, Integer> taskCountsByGroup = new LinkedHashMap<>();
+
+    /** The tasks of which it reports a usable copy. */
+    final List<DraftTask> copiedTasks = new ArrayList<>();
 
     double load;
     int standbyCount;
@@ -80,8 +85,8 @@ final class DraftWorker {
         return !member.zone().isEmpty() && member.zone().equals(other.member.zone());
     }
 
-    int countTasksLedBy(int leader) {
-        return taskCountsByLeader.getOrDefault(leader, 0);
+    int countTasks(LeaderGroup group) {
+        return taskCountsByGroup.getOrDefault(group, 0);
     }
 
     /** Returns its load per thread after adding {@code addedLoad}. */
@@ -97,13 +102,22 @@ final class DraftWorker {
     void addTask(DraftTask task) {
         tasks.add(task);
         load += task.state.weight();
-        taskCountsByLeader.merge(task.state.leader(), 1, Integer::sum);
+        setTaskCount(task.group, countTasks(task.group) + 1);
     }
 
     void removeTask(DraftTask task) {
         tasks.remove(task);
         load -= task.state.weight();
-        taskCountsByLeader.compute(
-                task.state.leader(), (leader, count) -> count == null || count == 1 ? null : count - 1);
+        setTaskCount(task.group, countTasks(task.group) - 1);
+    }
+
+    private void setTaskCount(LeaderGroup group, int count) {
+        if (count == 0) {
+            taskCountsByGroup.remove(group);
+            group.taskCountsByWorker.remove(this);
+        } else {
+            taskCountsByGroup.put(group, count);
+            group.taskCountsByWorker.put(this, count);
+        }
     }
 }

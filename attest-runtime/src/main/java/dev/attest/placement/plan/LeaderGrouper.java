@@ -1,9 +1,12 @@
 package dev.attest.placement.plan;
 
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +21,41 @@ final class LeaderGrouper {
     /** A swap may leave a worker this fraction above or below the mean utilization. */
     private static final double LOAD_TOLERANCE = 0.05;
 
-    /** The cost of selecting a swap, relative to that of selecting a standby. */
-    private static final int SELECTION_COST = 8;
+    /** The cost of computing a gain, in visits. */
+    private static final int GAIN_COST = 2;
 
-    private record Gain(int outlierCount, int concentration) {
-        static final Gain NONE = new Gain(0, 0);
+    /** The change that a swap makes to one worker or to both. */
+    private record Gain(int outlierCount, int concentration, int addedBrokerCount, int removedBrokerCount) {
+        static final Gain NONE = new Gain(0, 0, 0, 0);
+
+        Gain add(Gain other) {
+            return new Gain(
+                    outlierCount + other.outlierCount,
+                    concentration + other.concentration,
+                    addedBrokerCount + other.addedBrokerCount,
+                    removedBrokerCount + other.removedBrokerCount);
+        }
 
         boolean exceeds(Gain other) {
             return outlierCount != other.outlierCount
                     ? outlierCount > other.outlierCount
                     : concentration > other.concentration;
         }
+
+        boolean leadsToFewerBrokers() {
+            return addedBrokerCount == 0 || addedBrokerCount < removedBrokerCount;
+        }
     }
 
-    private final List<DraftWorker> workers;
+    /** {@code counterpart} is null if {@code partner} returns no task. */
+    private record Swap(
+            DraftTask task, DraftWorker partner, @Nullable DraftTask counterpart) {}
+
     private final int maxLeaderCount;
     private final double meanUtilization;
+    private int visitCount;
 
     private LeaderGrouper(List<DraftWorker> workers, int brokerCount) {
-        this.workers = workers;
         maxLeaderCount = (brokerCount + workers.size() - 1) / workers.size() + 1;
         meanUtilization = workers.stream().mapToDouble(worker -> worker.load).sum()
                 / workers.stream()
@@ -45,105 +64,130 @@ final class LeaderGrouper {
     }
 
     static void startSwaps(Draft draft) {
-        List<DraftWorker> workers = draft.listAvailable();
-        if (!workers.isEmpty()) {
-            long brokerCount = draft.tasks.stream()
-                    .map(task -> task.state.leader())
-                    .distinct()
-                    .count();
-            new LeaderGrouper(workers, (int) brokerCount).swapOutliers(draft);
+        List<DraftWorker> workers = new ArrayList<>(draft.listAvailable());
+        if (workers.isEmpty()) {
+            return;
         }
-    }
-
-    private void swapOutliers(Draft draft) {
-        int selectionCount = 0;
-        for (DraftTask task : draft.listRotatedTasks()) {
-            DraftWorker owner = task.owner;
-            if (owner != null
-                    && owner.getStatus() == Member.Status.AVAILABLE
-                    && owner.hasRestoreBudget()
-                    && task.isMovable()
-                    && isOutlier(task, owner)) {
-                startBestSwap(owner, task);
-                selectionCount += SELECTION_COST;
-                if (selectionCount >= draft.getSelectionLimit()) {
-                    return;
-                }
+        LeaderGrouper grouper = new LeaderGrouper(workers, draft.getGroups().size());
+        Collections.rotate(workers, new SplittableRandom(draft.state.sequence()).nextInt(workers.size()));
+        for (DraftWorker worker : workers) {
+            boolean hasSwapped = true;
+            while (hasSwapped && worker.taskCountsByGroup.size() > 1) {
+                hasSwapped = grouper.startSwap(worker);
             }
         }
     }
 
-    private boolean isOutlier(DraftTask task, DraftWorker owner) {
-        int ownCount = owner.countTasksLedBy(task.state.leader());
-        return owner.taskCountsByLeader.values().stream()
-                        .filter(count -> count >= ownCount)
-                        .count()
-                > maxLeaderCount;
+    /** Tries to give away a task of the worker's rarest broker first. */
+    private boolean startSwap(DraftWorker worker) {
+        List<LeaderGroup> groups = new ArrayList<>(worker.taskCountsByGroup.keySet());
+        groups.sort((left, right) -> worker.countTasks(left) - worker.countTasks(right));
+        for (int i = 0; i < groups.size() - 1 && visitCount < Draft.MAX_VISIT_COUNT; i++) {
+            Swap swap = findBestSwap(worker, groups.get(i));
+            if (swap != null) {
+                swap.task().moveTo(swap.partner());
+                if (swap.counterpart() != null) {
+                    swap.counterpart().moveTo(worker);
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
-    private void startBestSwap(DraftWorker worker, DraftTask task) {
-        int leader = task.state.leader();
-        Map<Integer, Gain> ownGains = new HashMap<>();
-        DraftTask bestTask = null;
+    private @Nullable Swap findBestSwap(DraftWorker worker, LeaderGroup group) {
+        boolean hasOutliers = worker.taskCountsByGroup.size() > maxLeaderCount;
+        Set<DraftWorker> partners = new LinkedHashSet<>(group.taskCountsByWorker.keySet());
+        if (hasOutliers) {
+            worker.taskCountsByGroup.keySet().forEach(other -> partners.addAll(other.taskCountsByWorker.keySet()));
+        }
+        Swap best = null;
         Gain bestGain = Gain.NONE;
-        for (DraftWorker partner : workers) {
-            if (partner == worker || !partner.hasRestoreBudget() || !partner.canRun(task)) {
+        for (DraftWorker partner : partners) {
+            if (partner == worker || partner.getStatus() != Member.Status.AVAILABLE) {
                 continue;
             }
-            for (int otherLeader : partner.taskCountsByLeader.keySet()) {
-                Gain own = ownGains.computeIfAbsent(otherLeader, added -> computeGain(worker, leader, added));
-                Gain other = computeGain(partner, otherLeader, leader);
-                Gain gain = new Gain(own.outlierCount + other.outlierCount, own.concentration + other.concentration);
-                DraftTask otherTask =
-                        gain.exceeds(bestGain) ? findCounterpart(worker, task, partner, otherLeader) : null;
-                if (otherTask != null) {
-                    bestTask = otherTask;
+            List<@Nullable LeaderGroup> returnedGroups = new ArrayList<>(partner.taskCountsByGroup.keySet());
+            returnedGroups.remove(group);
+            if (hasOutliers) {
+                returnedGroups.add(null);
+            }
+            for (LeaderGroup returned : returnedGroups) {
+                Gain gain = computeGain(worker, group, returned).add(computeGain(partner, returned, group));
+                Swap swap = gain.exceeds(bestGain) && (hasOutliers || gain.leadsToFewerBrokers())
+                        ? findSwap(worker, group, partner, returned)
+                        : null;
+                if (swap != null) {
+                    best = swap;
                     bestGain = gain;
                 }
             }
         }
-        if (bestTask != null) {
-            task.startMove(Objects.requireNonNull(bestTask.owner), null);
-            bestTask.startMove(worker, null);
-        }
+        return best;
     }
 
-    private Gain computeGain(DraftWorker worker, int removedLeader, int addedLeader) {
-        if (removedLeader == addedLeader) {
-            return Gain.NONE;
-        }
-        Map<Integer, Integer> counts = new HashMap<>(worker.taskCountsByLeader);
-        int previousOutlierCount = countOutliers(counts);
-        counts.merge(removedLeader, -1, Integer::sum);
-        counts.merge(addedLeader, 1, Integer::sum);
+    private Gain computeGain(DraftWorker worker, @Nullable LeaderGroup removed, @Nullable LeaderGroup added) {
+        visitCount += GAIN_COST;
+        int removedCount = removed == null ? 0 : worker.countTasks(removed);
+        int addedCount = added == null ? 0 : worker.countTasks(added);
         return new Gain(
-                previousOutlierCount - countOutliers(counts),
-                worker.countTasksLedBy(addedLeader) - worker.countTasksLedBy(removedLeader) + 1);
+                countOutliers(worker, null, null) - countOutliers(worker, removed, added),
+                (added == null ? 0 : 2 * addedCount + 1) - (removed == null ? 0 : 2 * removedCount - 1),
+                added != null && addedCount == 0 ? 1 : 0,
+                removedCount == 1 ? 1 : 0);
     }
 
-    private int countOutliers(Map<Integer, Integer> taskCountsByLeader) {
-        return taskCountsByLeader.size() <= maxLeaderCount
-                ? 0
-                : taskCountsByLeader.values().stream()
-                        .mapToInt(Integer::intValue)
-                        .sorted()
-                        .limit(taskCountsByLeader.size() - maxLeaderCount)
-                        .sum();
+    /** Counts the worker's outliers after it has lost a task of {@code removed} and gained one of {@code added}. */
+    private int countOutliers(DraftWorker worker, @Nullable LeaderGroup removed, @Nullable LeaderGroup added) {
+        int[] counts = new int[worker.taskCountsByGroup.size() + 1];
+        if (counts.length <= maxLeaderCount) {
+            return 0;
+        }
+        int index = 0;
+        counts[index++] = added != null && worker.countTasks(added) == 0 ? 1 : 0;
+        for (LeaderGroup group : worker.taskCountsByGroup.keySet()) {
+            counts[index++] = worker.countTasks(group) + (group == added ? 1 : 0) - (group == removed ? 1 : 0);
+        }
+        Arrays.sort(counts);
+        int outlierCount = 0;
+        for (int i = 0; i < counts.length - maxLeaderCount; i++) {
+            outlierCount += counts[i];
+        }
+        return outlierCount;
     }
 
-    /** Finds a task of {@code partner} with {@code leader} whose exchange for {@code task} keeps the balance. */
-    private @Nullable DraftTask findCounterpart(DraftWorker worker, DraftTask task, DraftWorker partner, int leader) {
+    /** Finds tasks of {@code group} and {@code returned} whose exchange keeps the balance. */
+    private @Nullable Swap findSwap(
+            DraftWorker worker, LeaderGroup group, DraftWorker partner, @Nullable LeaderGroup returned) {
         double imbalance = computeImbalance(worker, 0) + computeImbalance(partner, 0);
-        for (DraftTask other : partner.tasks) {
-            double movedLoad = task.state.weight() - other.state.weight();
-            if (other.state.leader() == leader
-                    && other.isMovable()
-                    && worker.canRun(other)
-                    && computeImbalance(worker, -movedLoad) + computeImbalance(partner, movedLoad) <= imbalance) {
-                return other;
+        List<@Nullable DraftTask> counterparts = new ArrayList<>();
+        if (returned == null) {
+            counterparts.add(null);
+        } else {
+            counterparts.addAll(listMovableTasks(partner, returned, worker));
+        }
+        for (DraftTask task : listMovableTasks(worker, group, partner)) {
+            for (DraftTask counterpart : counterparts) {
+                visitCount++;
+                double movedLoad = task.state.weight() - (counterpart == null ? 0 : counterpart.state.weight());
+                if (computeImbalance(worker, -movedLoad) + computeImbalance(partner, movedLoad) <= imbalance) {
+                    return new Swap(task, partner, counterpart);
+                }
             }
         }
         return null;
+    }
+
+    /** Lists first those of which {@code receiver} has a copy. */
+    private List<DraftTask> listMovableTasks(DraftWorker donor, LeaderGroup group, DraftWorker receiver) {
+        visitCount += donor.tasks.size() / 4;
+        List<DraftTask> tasks = new ArrayList<>();
+        for (DraftTask task : donor.tasks) {
+            if (task.group == group && task.canMoveTo(receiver)) {
+                tasks.add(receiver.getOffset(task) >= 0 ? 0 : tasks.size(), task);
+            }
+        }
+        return tasks;
     }
 
     private double computeImbalance(DraftWorker worker, double addedLoad) {

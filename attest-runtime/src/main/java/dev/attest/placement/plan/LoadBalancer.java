@@ -1,106 +1,155 @@
 package dev.attest.placement.plan;
 
+import dev.attest.task.PhaseName;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts moves from busier to less busy workers. Each one leaves the receiver clearly less utilized than the donor
- * was, so that balancing ends and noise in the weights does not restart it.
+ * Returns tasks to the workers that lost them through a restart. Then the least utilized worker takes a task, repeatedly:
+ * one of a broker that it serves, else one of a further broker. Each such move leaves the receiver clearly less utilized
+ * than the donor was, so that balancing ends and noise in the weights does not restart it.
  */
 final class LoadBalancer {
     /** The receiver's utilization after a move is at most this fraction of the donor's before it. */
     private static final double MOVE_THRESHOLD = 0.9;
 
-    /** How many of the least utilized workers, overall and with each leader, are considered for one move. */
-    private static final int RECEIVER_COUNT = 8;
+    private static final double ROUNDING_ERROR = 1e-9;
 
-    private record Option(DraftTask task, DraftWorker receiver) {}
+    private final Draft draft;
 
-    private LoadBalancer() {}
+    /** The workers that will get a former task back, but cannot start its move yet. */
+    private final Set<DraftWorker> waitingWorkers = new HashSet<>();
+
+    private int visitCount;
+
+    private LoadBalancer(Draft draft) {
+        this.draft = draft;
+    }
 
     static void startMoves(Draft draft) {
+        LoadBalancer balancer = new LoadBalancer(draft);
+        draft.tasks.forEach(balancer::returnToFormerOwner);
         // Copying state to cover for a worker that is about to return would be wasted.
-        if (draft.hasMember(Member.Status.ABSENT) || draft.hasMember(Member.Status.LEAVING)) {
-            return;
-        }
-        List<DraftWorker> workers = new ArrayList<>(draft.listAvailable());
-
-        Set<DraftWorker> exhaustedDonors = new HashSet<>();
-        for (int moveCount = 0; moveCount < 2 * draft.getSelectionLimit(); moveCount++) {
-            workers.sort(Comparator.comparingDouble(worker -> worker.getUtilization(0)));
-            Option best = null;
-            for (int i = workers.size() - 1; i > 0 && best == null; i--) {
-                DraftWorker donor = workers.get(i);
-                best = exhaustedDonors.contains(donor) ? null : findBestMove(donor, workers);
-                if (best == null) {
-                    exhaustedDonors.add(donor);
-                }
-            }
-            if (best == null) {
-                return;
-            }
-            best.task().startMove(best.receiver(), null);
+        if (draft.state.scope() != ClusterState.Scope.RETURN_TASKS && !draft.isWorkerAway()) {
+            balancer.fillReceivers();
         }
     }
 
-    /** Finds a move off {@code donor}. {@code workers} are in ascending order of utilization. */
-    private static @Nullable Option findBestMove(DraftWorker donor, List<DraftWorker> workers) {
-        double maxUtilization = MOVE_THRESHOLD * donor.getUtilization(0);
-        double minWeight = donor.tasks.stream()
-                .filter(DraftTask::isMovable)
-                .mapToDouble(task -> task.state.weight())
-                .min()
-                .orElse(Double.POSITIVE_INFINITY);
-        List<DraftWorker> receivers = workers.stream()
-                .takeWhile(worker -> worker.getUtilization(0) < maxUtilization)
-                .filter(worker -> worker.getUtilization(minWeight) <= maxUtilization && worker.hasRestoreBudget())
-                .toList();
-        Set<DraftWorker> preferred =
-                new LinkedHashSet<>(receivers.subList(0, Math.min(RECEIVER_COUNT, receivers.size())));
-        for (int leader : donor.taskCountsByLeader.keySet()) {
-            receivers.stream()
-                    .filter(worker -> worker.countTasksLedBy(leader) > 0)
-                    .limit(RECEIVER_COUNT)
-                    .forEach(preferred::add);
-        }
-        return donor.tasks.stream()
-                .filter(DraftTask::isMovable)
-                .flatMap(task -> Stream.concat(task.holders.stream(), preferred.stream())
-                        .map(receiver -> new Option(task, receiver)))
-                .filter(option -> isAllowed(option.task(), option.receiver(), maxUtilization))
-                .min(createOrder(donor))
-                .orElse(null);
-    }
-
-    private static boolean isAllowed(DraftTask task, DraftWorker receiver, double maxUtilization) {
-        return receiver.getUtilization(task.state.weight()) <= maxUtilization
+    private void returnToFormerOwner(DraftTask task) {
+        DraftWorker receiver = draft.findFormerOwner(task);
+        if (receiver != null
                 && receiver.getStatus() == Member.Status.AVAILABLE
+                && isOffered(task)
                 && receiver.canRun(task)
-                && (receiver.hasRestoreBudget() || task.isPlacedOn(receiver));
+                && receiver.getUtilization(task.state.weight())
+                        <= getDonor(task).getUtilization(0) + ROUNDING_ERROR) {
+            if (task.canMoveTo(receiver)) {
+                task.moveTo(receiver);
+            } else {
+                waitingWorkers.add(receiver);
+            }
+        }
     }
 
-    /** Prefers receivers that stay below the donor, then existing copies, shared leaders and the largest gain. */
-    private static Comparator<Option> createOrder(DraftWorker donor) {
-        return Comparator.<Option, Boolean>comparing(option -> {
-                    double weight = option.task().state.weight();
-                    return option.receiver().getUtilization(weight) > donor.getUtilization(-weight);
-                })
-                .thenComparing(option -> !option.task().isPlacedOn(option.receiver()))
-                .thenComparing(option -> option.receiver().getOffset(option.task()) < 0)
-                .thenComparing(option -> !option.receiver().tasks.isEmpty()
-                        && option.receiver().countTasksLedBy(option.task().state.leader()) == 0)
-                .thenComparingDouble(option -> {
-                    double weight = option.task().state.weight();
-                    return Math.max(option.receiver().getUtilization(weight), donor.getUtilization(-weight))
-                            + option.receiver().getUtilization(0);
-                })
-                .thenComparingInt(
-                        option -> donor.countTasksLedBy(option.task().state.leader()));
+    private static boolean isOffered(DraftTask task) {
+        DraftWorker owner = task.owner;
+        return owner != null
+                && getDonor(task).getStatus() == Member.Status.AVAILABLE
+                && !owner.hasPhase(task, PhaseName.HALTED);
+    }
+
+    private void fillReceivers() {
+        List<DraftWorker> receivers = listReceivers();
+        Comparator<DraftWorker> byUtilization = Comparator.comparingDouble(worker -> worker.getUtilization(0));
+        while (!receivers.isEmpty() && visitCount < Draft.MAX_VISIT_COUNT) {
+            DraftWorker receiver = receivers.stream().min(byUtilization).orElseThrow();
+            visitCount += receivers.size() / 8;
+            DraftTask task = selectTask(receiver);
+            // A receiver waits for its best task, because a worse one would have to move again.
+            if (task != null && task.canMoveTo(receiver)) {
+                task.moveTo(receiver);
+            } else {
+                receivers.remove(receiver);
+            }
+        }
+    }
+
+    /** Returns the workers that have room for some task, in O(tasks) for each distinct thread count. */
+    private List<DraftWorker> listReceivers() {
+        Map<Integer, Double> maxLoads = new HashMap<>();
+        List<DraftWorker> receivers = new ArrayList<>(draft.listAvailable());
+        receivers.removeIf(worker -> waitingWorkers.contains(worker)
+                || (!worker.hasRestoreBudget() && worker.standbyCount == 0)
+                || worker.load > maxLoads.computeIfAbsent(worker.member.threadCount(), this::computeMaxReceiverLoad));
+        return receivers;
+    }
+
+    private double computeMaxReceiverLoad(int threadCount) {
+        return draft.tasks.stream()
+                .mapToDouble(task -> computeMaxReceiverLoad(task, threadCount))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns the highest load at which a worker with {@code threadCount} threads may take {@code task}. */
+    private static double computeMaxReceiverLoad(DraftTask task, int threadCount) {
+        return isOffered(task)
+                ? MOVE_THRESHOLD * getDonor(task).getUtilization(0) * threadCount - task.state.weight()
+                : -1;
+    }
+
+    private @Nullable DraftTask selectTask(DraftWorker receiver) {
+        List<DraftTask> servedTasks = new ArrayList<>();
+        receiver.taskCountsByGroup.keySet().forEach(group -> servedTasks.addAll(group.tasks));
+        DraftTask best = findBestTask(receiver, servedTasks);
+        return best != null ? best : selectTaskOfFurtherBroker(receiver);
+    }
+
+    /** Prefers the copies that {@code receiver} has, then the broker whose workers are busiest. */
+    private @Nullable DraftTask selectTaskOfFurtherBroker(DraftWorker receiver) {
+        DraftTask best = findBestTask(receiver, receiver.copiedTasks);
+        Map<LeaderGroup, Double> utilizations = new HashMap<>();
+        List<LeaderGroup> groups = new ArrayList<>(draft.getGroups());
+        groups.forEach(group -> utilizations.put(group, group.computeMeanUtilization()));
+        groups.sort(Comparator.comparingDouble(group -> -utilizations.getOrDefault(group, 0.0)));
+        visitCount += draft.candidates.size() / 8;
+        for (int i = 0; best == null && i < groups.size(); i++) {
+            best = findBestTask(receiver, groups.get(i).tasks);
+        }
+        return best;
+    }
+
+    private @Nullable DraftTask findBestTask(DraftWorker receiver, Collection<DraftTask> tasks) {
+        visitCount += tasks.size();
+        Predicate<DraftTask> isAllowed = task ->
+                receiver.load <= computeMaxReceiverLoad(task, receiver.member.threadCount()) && receiver.canRun(task);
+        return tasks.stream().filter(isAllowed).min(createOrder(receiver)).orElse(null);
+    }
+
+    /** Prefers donors that stay above the receiver, then existing copies, the largest gain and a donor's rare broker. */
+    private static Comparator<DraftTask> createOrder(DraftWorker receiver) {
+        return Comparator.<DraftTask, Boolean>comparing(task -> receiver.getUtilization(task.state.weight())
+                        > getDonor(task).getUtilization(-task.state.weight()))
+                .thenComparing(task -> !task.canMoveTo(receiver))
+                .thenComparing(task -> !task.isPlacedOn(receiver))
+                .thenComparing(task -> receiver.getOffset(task) < 0)
+                .thenComparingDouble(task -> Math.max(
+                                receiver.getUtilization(task.state.weight()),
+                                getDonor(task).getUtilization(-task.state.weight()))
+                        - 2 * getDonor(task).getUtilization(0))
+                .thenComparingInt(task -> getDonor(task).countTasks(task.group));
+    }
+
+    private static DraftWorker getDonor(DraftTask task) {
+        return Objects.requireNonNull(task.getDestination());
     }
 }

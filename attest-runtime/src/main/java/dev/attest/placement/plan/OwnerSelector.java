@@ -6,31 +6,36 @@ import dev.attest.task.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each task to the copy that can run it soonest, and completes planned moves. */
 final class OwnerSelector {
 
-    /** Optional moves complete only while fewer tasks than this are in a handover, so a slow log slows them down. */
-    private static final int MAX_HANDOVER_COUNT = 32;
+    /**
+     * Optional moves complete only while fewer tasks are in a handover than this, or than half the workers. So a slow log
+     * slows them down.
+     */
+    private static final int MIN_HANDOVER_LIMIT = 32;
 
     private OwnerSelector() {}
 
     static void selectOwners(Draft draft) {
         boolean hasPendingMember = draft.hasMember(Member.Status.PENDING);
         List<DraftTask> uncopiedTasks = new ArrayList<>();
+        int handoverLimit = Math.max(MIN_HANDOVER_LIMIT, draft.candidates.size() / 2);
         long handoverCount =
                 draft.tasks.stream().filter(OwnerSelector::isInHandover).count();
         for (DraftTask task : draft.tasks) {
             DraftWorker owner = task.owner;
             if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
-                if (!failOver(draft, task) && !hasPendingMember && !draft.state.isStarting()) {
+                if (!failOver(draft, task) && !hasPendingMember && !draft.isStarting()) {
                     uncopiedTasks.add(task);
                 }
             } else if (owner.getStatus() == Member.Status.LEAVING) {
                 handOver(draft, task, owner);
             } else if (owner.getStatus() != Member.Status.PENDING) {
-                completeMove(task, owner, handoverCount < MAX_HANDOVER_COUNT);
+                completeMove(task, owner, handoverCount < handoverLimit);
                 handoverCount += task.owner == owner ? 0 : 1;
             }
         }
@@ -55,8 +60,16 @@ final class OwnerSelector {
             return true;
         }
         DraftWorker successor = previous == null ? null : draft.findSuccessor(previous);
-        DraftWorker best = findBestCopy(task, successor);
-        if (best == null || (draft.state.isStarting() && best != successor && !task.standbys.contains(best))) {
+        DraftWorker best =
+                draft.isStarting() && successor != null && successor.canRun(task) && successor.getOffset(task) >= 0
+                        ? successor
+                        : findBestCopy(task, successor);
+        boolean isAcceptable = switch (draft.state.start()) {
+            case AWAITING_OWNERS -> best == successor;
+            case AWAITING_DISKS -> best == successor || task.standbys.contains(best);
+            case COMPLETE -> true;
+        };
+        if (best == null || !isAcceptable) {
             return false;
         }
         replaceOwner(draft, task, best);
@@ -82,7 +95,7 @@ final class OwnerSelector {
                             .filter(worker -> worker.canRun(task))
                             .min(Comparator.<DraftWorker>comparingDouble(
                                             worker -> worker.getUtilization(task.state.weight()))
-                                    .thenComparing(worker -> -worker.countTasksLedBy(task.state.leader())))
+                                    .thenComparing(worker -> -worker.countTasks(task.group)))
                             .orElse(null);
         }
         if (best == null) {
@@ -124,24 +137,36 @@ final class OwnerSelector {
         CopyReport copy = task.owner == null ? null : task.owner.getCopy(task);
         return copy != null
                 && copy.phase() == PhaseName.ACQUIRING
-                && (copy.changelogLag() > DraftTask.MAX_CAUGHT_UP_LAG
-                        || (copy.verdict() != null && copy.verdict().kind() == Verdict.Kind.REBUILD));
+                && (copy.changelogLag() > DraftTask.MAX_CAUGHT_UP_LAG || isRebuilding(copy));
     }
 
-    /** Opens the best other copy beside a restoring owner, and switches to it if it catches up well ahead. */
+    private static boolean isRebuilding(@Nullable CopyReport copy) {
+        return copy != null && copy.verdict() != null && copy.verdict().kind() == Verdict.Kind.REBUILD;
+    }
+
+    /**
+     * Opens the best other copy beside a restoring owner, and switches to it if it is well ahead. A disk that returns
+     * during a rebuild does not have to catch up first, because it replays faster as the owner.
+     */
     private static void raceOwner(DraftTask task, DraftWorker owner) {
         DraftWorker best = findBestCopy(task, null);
         if (best == null) {
             return;
         }
+        CopyReport ownCopy = Objects.requireNonNull(owner.getCopy(task));
         long leadOffsets = best.getOffset(task) - owner.getOffset(task);
-        if (!best.isCaughtUp(task)) {
-            // A copy that has not been opened since its worker started reports offset 0.
-            if (leadOffsets > 0 || best.getOffset(task) == 0) {
-                task.addStandby(best);
-            }
-        } else if (leadOffsets > Math.min(DraftTask.MAX_CAUGHT_UP_LAG, best.getOffset(task) / 2 + 2)) {
+        boolean isAhead = leadOffsets > Math.min(DraftTask.MAX_CAUGHT_UP_LAG, best.getOffset(task) / 2 + 2);
+        boolean isSooner = best.isCaughtUp(task)
+                ? isRebuilding(ownCopy) || task.state.isAcquisitionOverdue()
+                : isRebuilding(ownCopy)
+                        && !isRebuilding(best.getCopy(task))
+                        && ownCopy.changelogLag() >= 0
+                        && leadOffsets > ownCopy.changelogLag() / 2;
+        if (isAhead && isSooner) {
             task.setOwner(best);
+        } else if (!best.isCaughtUp(task) && (leadOffsets > 0 || best.getOffset(task) == 0)) {
+            // A copy that has not been opened since its worker started reports offset 0.
+            task.addStandby(best);
         }
     }
 

@@ -7,17 +7,18 @@ public final class Planner {
     public static Plan computePlan(ClusterState state) {
         Draft draft = new Draft(state);
         OwnerSelector.selectOwners(draft);
-        StandbySelector.removeSurplusStandbys(draft);
+        StandbySelector standbys = new StandbySelector(draft);
+        standbys.removeSurplusStandbys();
         if (state.scope() != ClusterState.Scope.REPAIR) {
             LoadBalancer.startMoves(draft);
         }
-        StandbySelector.addMissingStandbys(draft);
-        // The later goals wait for the earlier ones, because a pending move changes their input.
-        if (state.scope() == ClusterState.Scope.GROUP_BY_LEADER && draft.isStable()) {
+        if (state.scope() == ClusterState.Scope.GROUP_BY_LEADER && !draft.isWorkerAway()) {
             LeaderGrouper.startSwaps(draft);
         }
-        if (state.scope() != ClusterState.Scope.REPAIR && draft.isStable()) {
-            StandbySelector.relocateStandbys(draft);
+        standbys.addMissingStandbys();
+        // Standbys follow the owners and the leaders, so they wait until those stay put.
+        if (state.scope() == ClusterState.Scope.GROUP_BY_LEADER && !draft.isWorkerAway()) {
+            standbys.relocateStandbys();
         }
         return draft.toPlan();
     }

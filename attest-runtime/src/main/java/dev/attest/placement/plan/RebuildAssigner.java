@@ -61,7 +61,7 @@ final class RebuildAssigner {
             if (!worker.canRun(task)) {
                 continue;
             }
-            if (worker.countTasksLedBy(task.state.leader()) > 0) {
+            if (worker.countTasks(task.group) > 0) {
                 return worker;
             }
             if (best == null) {

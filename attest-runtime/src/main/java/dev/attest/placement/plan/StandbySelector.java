@@ -3,20 +3,24 @@ package dev.attest.placement.plan;
 import dev.attest.task.PhaseName;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the configured number of standbys: in another zone, evenly, and spread so that a failure loads many workers. */
+/** Keeps the configured number of standbys, on the workers that {@link StandbyRanking} prefers. */
 final class StandbySelector {
-
     /** A standby moves only to a worker that then has less than this fraction of the present worker's standbys. */
     private static final double RELOCATION_THRESHOLD = 0.75;
 
-    private StandbySelector() {}
+    private final Draft draft;
+    private final List<DraftWorker> workers;
+    private int visitCount;
 
-    static void removeSurplusStandbys(Draft draft) {
+    StandbySelector(Draft draft) {
+        this.draft = draft;
+        workers = draft.listAvailable();
+    }
+
+    void removeSurplusStandbys() {
         for (DraftTask task : draft.tasks) {
             DraftWorker owner = task.owner;
             if (owner == null || owner.hasFailed()) {
@@ -34,98 +38,88 @@ final class StandbySelector {
             }
             int keptCount = draft.state.standbyCount() + (OwnerSelector.isRestoring(task) ? 1 : 0);
             if (removable.size() > keptCount) {
+                StandbyRanking ranking = new StandbyRanking(draft, task, owner);
+                DraftWorker formerOwner = draft.findFormerOwner(task);
                 removable.sort(Comparator.<DraftWorker, Boolean>comparing(worker -> !worker.canRun(task))
                         .thenComparing(worker -> !worker.isCaughtUp(task))
-                        .thenComparing(worker -> worker.sharesZone(owner))
+                        .thenComparing(worker -> worker != formerOwner)
+                        .thenComparingInt(ranking::computePenalty)
                         .thenComparingDouble(worker -> worker.getStandbyUtilization(0)));
                 removable.subList(keptCount, removable.size()).forEach(task::removeStandby);
             }
         }
     }
 
-    static void addMissingStandbys(Draft draft) {
-        if (draft.state.isStarting() || draft.hasMember(Member.Status.PENDING)) {
+    void addMissingStandbys() {
+        if (draft.isStarting() || draft.hasMember(Member.Status.PENDING)) {
             return;
         }
-        List<DraftWorker> workers = draft.listAvailable();
         int requiredCount = Math.min(draft.state.standbyCount(), draft.candidates.size() - 1);
-        int selectionCount = 0;
         for (DraftTask task : draft.listRotatedTasks()) {
             DraftWorker owner = task.owner;
             // An owner that is still restoring should not share the brokers' bandwidth with a new standby.
-            if (owner != null
+            if (task.standbys.size() < requiredCount
+                    && owner != null
                     && owner.getStatus().acceptsTasks()
                     && owner.hasPhase(task, PhaseName.RUNNING)
-                    && task.standbys.size() < requiredCount) {
-                DraftWorker best = selectStandby(draft, workers, task, owner);
+                    && visitCount < Draft.MAX_VISIT_COUNT) {
+                DraftWorker best = selectStandby(task, new StandbyRanking(draft, task, owner), true);
                 if (best != null && best.hasRestoreBudget()) {
                     task.addStandby(best);
-                }
-                if (++selectionCount == draft.getSelectionLimit()) {
-                    return;
                 }
             }
         }
     }
 
-    /** Moves standbys out of their owner's zone, and off workers that have many more than others. */
-    static void relocateStandbys(Draft draft) {
-        List<DraftWorker> workers = draft.listAvailable();
+    /** Moves standbys to workers with a lower penalty, and off workers that have many more than others. */
+    void relocateStandbys() {
         // Standbys that are being replaced still count, which would overstate the imbalance.
         if (workers.isEmpty() || draft.tasks.stream().anyMatch(task -> task.target != null)) {
             return;
         }
-        boolean hasZones = workers.stream().anyMatch(worker -> !worker.sharesZone(workers.get(0)));
         double lowestUtilization = workers.stream()
                 .mapToDouble(worker -> worker.getStandbyUtilization(1))
                 .min()
                 .orElseThrow();
-        int selectionCount = 0;
         for (DraftTask task : draft.listRotatedTasks()) {
             DraftWorker owner = task.owner;
-            for (DraftWorker standby : List.copyOf(task.standbys)) {
-                if (owner != null
-                        && task.isMovable()
-                        && selectionCount < draft.getSelectionLimit()
-                        && ((hasZones && standby.sharesZone(owner))
-                                || lowestUtilization < RELOCATION_THRESHOLD * standby.getStandbyUtilization(0))) {
-                    selectionCount++;
-                    DraftWorker best = selectStandby(draft, workers, task, owner);
-                    if (best != null && best.hasRestoreBudget() && isBetterStandby(best, standby, owner)) {
-                        task.startMove(best, standby);
-                        standby.standbyCount--;
-                    }
-                }
+            if (owner != null && task.isMovable() && visitCount < Draft.MAX_VISIT_COUNT) {
+                visitCount += owner.tasks.size();
+                relocateStandby(task, new StandbyRanking(draft, task, owner), lowestUtilization);
             }
         }
     }
 
-    private static boolean isBetterStandby(DraftWorker candidate, DraftWorker standby, DraftWorker owner) {
-        return candidate.sharesZone(owner) == standby.sharesZone(owner)
-                ? candidate.getStandbyUtilization(1) < RELOCATION_THRESHOLD * standby.getStandbyUtilization(0)
-                : standby.sharesZone(owner);
+    private void relocateStandby(DraftTask task, StandbyRanking ranking, double lowestUtilization) {
+        for (DraftWorker standby : task.standbys) {
+            int penalty = ranking.computePenalty(standby);
+            double maxUtilization = RELOCATION_THRESHOLD * standby.getStandbyUtilization(0);
+            boolean isUneven = lowestUtilization < maxUtilization;
+            if (penalty == 0 && !isUneven) {
+                continue;
+            }
+            DraftWorker best =
+                    selectStandby(task, ranking, penalty > StandbyRanking.FURTHER_BROKER || (penalty > 0 && isUneven));
+            if (best == null || !best.hasRestoreBudget()) {
+                continue;
+            }
+            int gain = penalty - ranking.computePenalty(best);
+            if (gain > 0 || (gain == 0 && best.getStandbyUtilization(1) < maxUtilization)) {
+                task.startMove(best, standby);
+                standby.standbyCount--;
+                return;
+            }
+        }
     }
 
-    private static @Nullable DraftWorker selectStandby(
-            Draft draft, List<DraftWorker> workers, DraftTask task, DraftWorker owner) {
-        Map<DraftWorker, Integer> inheritedCounts = new HashMap<>();
-        for (DraftTask sibling : owner.tasks) {
-            sibling.standbys.forEach(worker -> inheritedCounts.merge(worker, 1, Integer::sum));
+    /** Searches the few workers that serve the task's broker first. */
+    private @Nullable DraftWorker selectStandby(DraftTask task, StandbyRanking ranking, boolean allowsFurtherBroker) {
+        visitCount += task.group.taskCountsByWorker.size();
+        DraftWorker best = ranking.findBest(task.group.taskCountsByWorker.keySet());
+        if (!allowsFurtherBroker || (best != null && ranking.computePenalty(best) == 0)) {
+            return best;
         }
-        double fairUtilization = (double) draft.tasks.size()
-                * draft.state.standbyCount()
-                / workers.stream()
-                        .mapToInt(worker -> worker.member.threadCount())
-                        .sum();
-        return workers.stream()
-                .filter(worker -> !task.isPlacedOn(worker) && worker.canRun(task))
-                .min(Comparator.<DraftWorker, Boolean>comparing(worker -> worker.sharesZone(owner))
-                        .thenComparing(worker -> worker.getStandbyUtilization(0) >= fairUtilization)
-                        .thenComparing(worker -> !worker.hasRestoreBudget())
-                        .thenComparing(worker -> worker.getOffset(task) < 0)
-                        .thenComparingInt(worker -> inheritedCounts.getOrDefault(worker, 0))
-                        .thenComparing(worker -> worker.countTasksLedBy(task.state.leader()) == 0)
-                        .thenComparingDouble(worker -> worker.getStandbyUtilization(1)))
-                .orElse(null);
+        visitCount += workers.size();
+        return ranking.findBest(workers);
     }
 }

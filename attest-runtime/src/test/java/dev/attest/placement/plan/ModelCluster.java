@@ -114,12 +114,14 @@ final class ModelCluster {
         List<TaskState> tasks = IntStream.range(0, placements.length)
                 .mapToObj(i -> new TaskState(
                         new TaskControl(new Logged<>(placements[i], 0), List.copyOf(claims.get(i)), null),
+                        true,
                         isReleaseOverdue,
                         weights[i],
                         leaders[i],
+                        null,
                         moves.get(i)))
                 .toList();
-        return new ClusterState(members, tasks, standbyCount, false, scope, planCount);
+        return new ClusterState(members, tasks, standbyCount, ClusterState.Start.COMPLETE, scope, planCount);
     }
 
     /** Plans once, and checks the rules that hold for every plan. */

@@ -9,6 +9,7 @@ import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -48,7 +49,12 @@ class PlannerTest {
 
         assertThat(cluster.applyPlan().placements()).hasSameSizeAs(partitions);
 
-        assertThat(listOwners(cluster, partitions)).doesNotHaveDuplicates().doesNotContain(victim.id);
+        List<WorkerId> owners = listOwners(cluster, partitions);
+        assertThat(owners).doesNotContain(victim.id);
+        assertThat(Set.copyOf(owners).size())
+                .as("a broker has 13 or 14 workers")
+                .isGreaterThanOrEqualTo(11);
+        assertThat(cluster.listAvailable()).allMatch(worker -> cluster.countLeaders(worker) <= 2);
         cluster.converge();
         assertThat(cluster.restoreCount)
                 .as("copies made for a worker that may return")

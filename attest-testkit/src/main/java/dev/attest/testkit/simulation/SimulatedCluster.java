@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -41,6 +42,7 @@ public final class SimulatedCluster {
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
     private Listener listener = (sessionId, records) -> {};
     private List<String> unsafeSettings = List.of();
+    private IntUnaryOperator leaderOf = partition -> partition % BROKER_COUNT;
     private long transactionTimeoutMs = 10_000;
     private long maxMarkerDelayMs = 5;
 
@@ -115,8 +117,9 @@ public final class SimulatedCluster {
             Topic topic = topics.get(name);
             if (topic != null) {
                 List<Integer> leaders = topic.partitions().stream()
-                        .map(partition ->
-                                partition.isAvailable() ? partition.getName().partition() % BROKER_COUNT : -1)
+                        .map(partition -> partition.isAvailable()
+                                ? leaderOf.applyAsInt(partition.getName().partition())
+                                : -1)
                         .toList();
                 described.put(name, new LogDescription.Topic(topic.id(), leaders, topic.maxRecordBytes()));
             }
@@ -126,6 +129,11 @@ public final class SimulatedCluster {
 
     public void setListener(Listener listener) {
         this.listener = listener;
+    }
+
+    /** Sets the broker that leads each partition number of every topic. It affects only the descriptions. */
+    public void setLeaders(IntUnaryOperator leaderOf) {
+        this.leaderOf = leaderOf;
     }
 
     /** Sets the result of {@link Log#findUnsafeSettings}. */
