@@ -1,72 +1,118 @@
 package dev.attest.log.kafka;
 
-import java.time.Duration;
+import dev.attest.log.PackedRecords;
+import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.RequestType;
+import dev.attest.log.kafka.protocol.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends to one topic outside transactions. It has its own producer because a broker answers the requests of one
- * connection in order, and its own thread because {@code send} blocks while the topic's metadata is unknown.
+ * Appends to one topic outside transactions. A request is never repeated, so a record is in the log at most once. Each
+ * topic has its own connections, because a broker answers the requests of one connection in order.
  */
-final class Appender implements Client {
-    private static final long MAX_QUEUE_TIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+final class Appender implements RequestType<Appender.Append, Long> {
+    static final long TIMEOUT_MS = 10_000;
 
+    private static final int MAX_REQUEST_BYTES = 64 << 10;
+
+    record Append(int partition, SimpleRecord record, long maxSizeBytes) {}
+
+    private final RequestLoop loop;
     private final String topic;
-    private final ExecutorService executor;
-    private final CompletableFuture<Producer<byte[], byte[]>> producer;
+    private final RequestLoop.Policy policy;
 
-    Appender(String topic, ClientSettings settings) {
+    Appender(RequestLoop loop, String topic, int connectionIndex) {
+        this.loop = loop;
         this.topic = topic;
-        executor = Futures.createExecutor("append-" + topic);
-        producer = CompletableFuture.supplyAsync(
-                () -> new KafkaProducer<>(
-                        settings.createAppenderSettings("append"),
-                        new ByteArraySerializer(),
-                        new ByteArraySerializer()),
-                executor);
-    }
-
-    /** Loads the metadata of the topic, which must exist: a producer's metadata request can create it. */
-    @SuppressWarnings("FutureReturnValueIgnored") // An append reports the same failure.
-    void loadMetadata() {
-        producer.thenAcceptAsync(client -> client.partitionsFor(topic), executor);
+        policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ false);
     }
 
     CompletableFuture<Long> append(int partition, byte @Nullable [] key, byte @Nullable [] value) {
-        long startNanos = System.nanoTime();
-        return CompletableFuture.completedFuture(null)
-                .thenComposeAsync(
-                        unused -> send(new ProducerRecord<>(topic, partition, key, value), startNanos), executor);
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the result.
-    private CompletableFuture<Long> send(ProducerRecord<byte[], byte[]> record, long startNanos) {
-        if (executor.isShutdown() || System.nanoTime() - startNanos > MAX_QUEUE_TIME_NANOS) {
-            throw new TimeoutException(
-                    "the log was closed, or the topic's metadata was unavailable, before the record was sent");
-        }
-        CompletableFuture<Long> offset = new CompletableFuture<>();
-        producer.join().send(record, (metadata, error) -> {
-            if (error == null) {
-                offset.complete(metadata.offset());
-            } else {
-                offset.completeExceptionally(error);
-            }
-        });
-        return offset;
+        return loop.call(
+                new Route.Leader(new TopicPartition(topic, partition)),
+                policy,
+                this,
+                new Append(
+                        partition,
+                        new SimpleRecord(System.currentTimeMillis(), key, value),
+                        DefaultRecord.MAX_RECORD_OVERHEAD
+                                + PackedRecords.getLength(key)
+                                + PackedRecords.getLength(value)));
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // A producer that was never created needs no closing.
-    public void close() {
-        executor.shutdown();
-        producer.thenAccept(client -> client.close(Duration.ZERO));
+    public int countFitting(List<Append> appends) {
+        long sizeBytes = 0;
+        for (int index = 0; index < appends.size(); index++) {
+            sizeBytes += appends.get(index).maxSizeBytes();
+            if (sizeBytes > MAX_REQUEST_BYTES) {
+                return Math.max(1, index);
+            }
+        }
+        return appends.size();
+    }
+
+    @Override
+    public AbstractRequest.Builder<?> createRequest(List<Append> appends, BrokerConnections connections) {
+        Map<Integer, List<SimpleRecord>> batches = new HashMap<>();
+        for (Append append : appends) {
+            batches.computeIfAbsent(append.partition(), unused -> new ArrayList<>())
+                    .add(append.record());
+        }
+        TopicProduceData data = new TopicProduceData()
+                .setName(topic)
+                .setTopicId(connections.getMetadata().fetch().topicId(topic));
+        batches.forEach((partition, records) -> data.partitionData()
+                .add(new PartitionProduceData()
+                        .setIndex(partition)
+                        .setRecords(
+                                MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)))));
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(connections.computeRequestTimeoutMs(0));
+        request.topicData().add(data);
+        return ProduceRequest.builder(request);
+    }
+
+    @Override
+    public Function<Append, Long> readResponse(List<Append> appends, AbstractResponse response) {
+        Map<Integer, PartitionProduceResponse> results = new HashMap<>();
+        ((ProduceResponse) response)
+                .data()
+                .responses()
+                .forEach(data -> data.partitionResponses().forEach(result -> results.put(result.index(), result)));
+        Map<Integer, Integer> recordCounts = new HashMap<>();
+        IdentityHashMap<Append, Integer> offsetDeltas = new IdentityHashMap<>();
+        appends.forEach(
+                append -> offsetDeltas.put(append, recordCounts.merge(append.partition(), 1, Integer::sum) - 1));
+        return append -> {
+            PartitionProduceResponse result = Objects.requireNonNull(results.get(append.partition()));
+            if (result.errorCode() != Errors.NONE.code()) {
+                throw Errors.forCode(result.errorCode()).exception(result.errorMessage());
+            }
+            return result.baseOffset() + Objects.requireNonNull(offsetDeltas.get(append));
+        };
     }
 }

@@ -8,19 +8,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * The settings of each Kafka client: our defaults, then the user's overrides, then what correctness requires. {@code
  * journal/kafka-clients.md} has the measurements behind the defaults.
  */
 final class ClientSettings {
-    /** A client notices a silent broker only by this timeout, so it is shorter than a leader election. */
+    /** Ends the wait for a broker that is silent but still in the cluster's broker list. */
     private static final int REQUEST_TIMEOUT_MS = 2_000;
 
-    private static final int APPEND_TIMEOUT_MS = 10_000;
     private static final int TRANSACTION_TIMEOUT_MS = 60_000;
     private static final int BATCH_BYTES = 512 << 10;
 
@@ -34,19 +36,22 @@ final class ClientSettings {
     }
 
     /**
-     * An admin client neither checks {@code request.timeout.ms} nor refreshes its broker list while it waits for a
-     * silent broker. The short {@code metadata.max.age.ms} makes it do both; that request names no topics.
-     *
-     * <p>While no broker is reachable, it queues a metadata request per {@code retry.backoff.ms} and visits the whole
-     * queue as often, so its CPU use grows with the inverse square of that setting.
+     * While no broker is reachable, an admin client queues a metadata request per {@code retry.backoff.ms} and visits
+     * the whole queue as often, so its CPU use grows with the inverse square of that setting.
      */
     Map<String, Object> createAdminSettings(String role) {
-        int apiTimeoutMs = Math.max(30_000, getRequestTimeoutMs(KafkaScope.ADMIN));
-        return merge(
-                KafkaScope.ADMIN,
-                role,
-                Map.of("default.api.timeout.ms", apiTimeoutMs, "metadata.max.age.ms", 500, "retry.backoff.ms", 25),
-                Map.of());
+        return createAdminSettings(role, Map.of("retry.backoff.ms", 100));
+    }
+
+    /** Returns the admin settings for a request loop. */
+    AbstractConfig createRequestConfig() {
+        return new AdminClientConfig(createAdminSettings("request", Map.of()));
+    }
+
+    private Map<String, Object> createAdminSettings(String role, Map<String, Object> extraDefaults) {
+        Map<String, Object> defaults = new HashMap<>(extraDefaults);
+        defaults.put("default.api.timeout.ms", Math.max(30_000, getRequestTimeoutMs(KafkaScope.ADMIN)));
+        return merge(KafkaScope.ADMIN, role, defaults, Map.of());
     }
 
     /** Input is fetched on a period rather than per record: the commit interval hides the delay. */
@@ -64,32 +69,12 @@ final class ClientSettings {
                 merge(KafkaScope.CONSUMER, purpose.name().toLowerCase(Locale.ROOT), defaults, required));
     }
 
-    /**
-     * Without retries a record is in the log at most once. An idempotent producer does not promise that: after a
-     * delivery timeout it can send a batch again under a new epoch.
-     */
-    Map<String, Object> createAppenderSettings(String role) {
-        return merge(
+    AbstractConfig createAppenderConfig() {
+        return new ProducerConfig(merge(
                 KafkaScope.PRODUCER,
-                role,
+                "append",
                 Map.of(),
-                Map.of(
-                        "acks",
-                        "all",
-                        "enable.idempotence",
-                        false,
-                        "retries",
-                        0,
-                        "linger.ms",
-                        0,
-                        "compression.type",
-                        "none",
-                        "max.block.ms",
-                        APPEND_TIMEOUT_MS,
-                        "delivery.timeout.ms",
-                        Math.max(APPEND_TIMEOUT_MS, getRequestTimeoutMs(KafkaScope.PRODUCER)),
-                        "metadata.max.idle.ms",
-                        Long.MAX_VALUE / 2));
+                Map.of("key.serializer", ByteArraySerializer.class, "value.serializer", ByteArraySerializer.class)));
     }
 
     Map<String, Object> createWriterSettings(String transactionalId) {

@@ -1,60 +1,69 @@
 package dev.attest.log.kafka;
 
-import java.util.Collection;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
-import org.apache.kafka.clients.admin.FeatureMetadata;
-import org.apache.kafka.clients.admin.FinalizedVersionRange;
-import org.apache.kafka.clients.admin.SupportedVersionRange;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 
-/** Describes topics and brokers, with all requests in parallel. */
+/** Describes topics and brokers. */
 final class ClusterInspector {
     static final int ABSENCE_RETRY_COUNT = 10;
 
-    private static final int BROKER_TIMEOUT_MS = 1_000;
+    private static final RequestLoop.Policy BROKER_POLICY = new RequestLoop.Policy(0, 1_000, true);
 
-    private final Admin admin;
+    private final RequestLoop loop;
 
-    ClusterInspector(Admin admin) {
-        this.admin = admin;
+    ClusterInspector(RequestLoop loop) {
+        this.loop = loop;
     }
 
     CompletableFuture<String> getClusterId() {
-        return Futures.toCompletableFuture(admin.describeCluster().clusterId());
+        return getMetadata(List.of()).thenApply(MetadataResponse::clusterId);
     }
 
     CompletableFuture<ClusterState> describeCluster(List<String> topicNames) {
-        var brokers = Futures.toCompletableFuture(admin.describeCluster().nodes());
-        var features = Futures.toCompletableFuture(admin.describeFeatures().featureMetadata());
+        var brokers = getMetadata(List.of()).thenApply(metadata -> List.copyOf(metadata.brokers()));
+        var features = getFeatures(Route.ANY_BROKER, loop.getDefaultPolicy());
         var metadataVersions = brokers.thenCompose(this::getMetadataVersions);
         var topics = describeTopics(
                 Stream.concat(topicNames.stream(), Stream.of(ClusterState.TRANSACTION_LOG))
                         .toList(),
                 0);
         return CompletableFuture.allOf(features, metadataVersions, topics).thenApply(unused -> {
-            FinalizedVersionRange transactionVersion =
-                    features.join().finalizedFeatures().get("transaction.version");
+            var transactionVersion = features.join().finalizedFeatures().find("transaction.version");
             return new ClusterState(
-                    List.copyOf(brokers.join()),
+                    brokers.join(),
                     transactionVersion == null ? 0 : transactionVersion.maxVersionLevel(),
-                    metadataVersions.join(),
+                    metadataVersions.join().isEmpty()
+                            ? new TreeMap<>(Map.of(-1, getMetadataVersion(features.join())))
+                            : metadataVersions.join(),
                     topics.join());
         });
     }
@@ -64,65 +73,110 @@ final class ClusterInspector {
      * so an absent topic is requested again up to {@code retryCount} times, every 100 ms.
      */
     CompletableFuture<NavigableMap<String, TopicState>> describeTopics(List<String> names, int retryCount) {
-        var descriptions = admin.describeTopics(names).topicNameValues();
-        var configs = admin.describeConfigs(
-                        names.stream().map(ClusterInspector::createResource).toList())
-                .values();
-        Map<String, CompletableFuture<Optional<TopicState>>> states = new HashMap<>();
-        for (String name : names) {
-            Class<?>[] absence = name.equals(ClusterState.TRANSACTION_LOG)
-                    ? new Class<?>[] {UnknownTopicOrPartitionException.class, TopicAuthorizationException.class}
-                    : new Class<?>[] {UnknownTopicOrPartitionException.class};
-            var description = Futures.ignoreErrors(Objects.requireNonNull(descriptions.get(name)), absence);
-            var config = Futures.ignoreErrors(Objects.requireNonNull(configs.get(createResource(name))), absence);
-            states.put(
-                    name,
-                    Futures.translateFailure(
-                            "describe topic " + name + " and its settings",
-                            () -> description.thenCombine(
-                                    config,
-                                    (topic, settings) -> topic.flatMap(
-                                            found -> settings.map(entries -> new TopicState(found, toMap(entries)))))));
-        }
-        return Futures.collectValues(states)
+        List<String> distinctNames = names.stream().distinct().toList();
+        return getMetadata(distinctNames)
+                .thenCombine(getSettings(distinctNames), ClusterInspector::createStates)
                 .thenCompose(found -> retryCount == 0 || found.keySet().containsAll(names)
                         ? CompletableFuture.completedFuture(found)
                         : Futures.createDelay(100).thenCompose(unused -> describeTopics(names, retryCount - 1)));
     }
 
-    /** Skips a broker that does not respond, unless none does: a dead broker must not delay a worker's start. */
-    private CompletableFuture<NavigableMap<Integer, Short>> getMetadataVersions(Collection<Node> brokers) {
+    private CompletableFuture<MetadataResponse> getMetadata(List<String> names) {
+        return loop.call(
+                Route.ANY_BROKER,
+                loop.getDefaultPolicy(),
+                new MetadataRequest.Builder(names, /* allowAutoTopicCreation= */ false),
+                MetadataResponse.class::cast);
+    }
+
+    private CompletableFuture<Map<String, Map<String, String>>> getSettings(List<String> names) {
+        DescribeConfigsRequestData request = new DescribeConfigsRequestData();
+        for (String name : names) {
+            request.resources()
+                    .add(new DescribeConfigsResource()
+                            .setResourceType(ConfigResource.Type.TOPIC.id())
+                            .setResourceName(name)
+                            .setConfigurationKeys(null));
+        }
+        return loop.call(
+                Route.ANY_BROKER, loop.getDefaultPolicy(), new DescribeConfigsRequest.Builder(request), response -> {
+                    Map<String, Map<String, String>> settings = new HashMap<>();
+                    for (DescribeConfigsResult result :
+                            ((DescribeConfigsResponse) response).data().results()) {
+                        if (checkPresence(result.resourceName(), result.errorCode())) {
+                            Map<String, String> values = new HashMap<>();
+                            result.configs().forEach(entry -> values.put(entry.name(), entry.value()));
+                            settings.put(result.resourceName(), values);
+                        }
+                    }
+                    return settings;
+                });
+    }
+
+    /** Skips a broker that does not respond: a dead broker must not delay a worker's start. */
+    private CompletableFuture<NavigableMap<Integer, Short>> getMetadataVersions(List<Node> brokers) {
         Map<Integer, CompletableFuture<Optional<Short>>> versions = new HashMap<>();
         for (Node broker : brokers) {
-            DescribeFeaturesOptions options =
-                    new DescribeFeaturesOptions().nodeId(broker.id()).timeoutMs(BROKER_TIMEOUT_MS);
             versions.put(
                     broker.id(),
-                    Futures.ignoreErrors(
-                            admin.describeFeatures(options)
-                                    .featureMetadata()
+                    Futures.ignoreError(
+                            getFeatures(connections -> broker, BROKER_POLICY)
                                     .thenApply(ClusterInspector::getMetadataVersion),
                             TimeoutException.class));
         }
-        return Futures.collectValues(versions)
-                .thenCompose(found -> found.isEmpty()
-                        ? Futures.toCompletableFuture(admin.describeFeatures().featureMetadata())
-                                .thenApply(features -> new TreeMap<>(Map.of(-1, getMetadataVersion(features))))
-                        : CompletableFuture.completedFuture(found));
+        return Futures.collectValues(versions);
     }
 
-    private static short getMetadataVersion(FeatureMetadata features) {
-        SupportedVersionRange range = features.supportedFeatures().get("metadata.version");
+    private CompletableFuture<ApiVersionsResponseData> getFeatures(Route route, RequestLoop.Policy policy) {
+        return loop.call(route, policy, new ApiVersionsRequest.Builder(), response -> {
+            ApiVersionsResponseData data = ((ApiVersionsResponse) response).data();
+            Errors.forCode(data.errorCode()).maybeThrow();
+            return data;
+        });
+    }
+
+    private static short getMetadataVersion(ApiVersionsResponseData features) {
+        var range = features.supportedFeatures().find("metadata.version");
         return range == null ? 0 : range.maxVersion();
     }
 
-    private static ConfigResource createResource(String topic) {
-        return new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    private static NavigableMap<String, TopicState> createStates(
+            MetadataResponse metadata, Map<String, Map<String, String>> settings) {
+        Map<Integer, Node> brokers = metadata.brokersById();
+        Function<List<Integer>, List<Node>> findBrokers = ids -> ids.stream()
+                .map(id -> brokers.containsKey(id) ? brokers.get(id) : new Node(id, "", -1))
+                .toList();
+        NavigableMap<String, TopicState> states = new TreeMap<>();
+        for (MetadataResponseTopic topic : metadata.data().topics()) {
+            Map<String, String> topicSettings = settings.get(topic.name());
+            if (checkPresence(topic.name(), topic.errorCode()) && topicSettings != null) {
+                List<TopicPartitionInfo> partitions = new ArrayList<>();
+                for (MetadataResponsePartition partition : topic.partitions()) {
+                    partitions.add(new TopicPartitionInfo(
+                            partition.partitionIndex(),
+                            brokers.get(partition.leaderId()),
+                            findBrokers.apply(partition.replicaNodes()),
+                            findBrokers.apply(partition.isrNodes())));
+                }
+                partitions.sort(Comparator.comparingInt(TopicPartitionInfo::partition));
+                TopicDescription description =
+                        new TopicDescription(topic.name(), topic.isInternal(), partitions, null, topic.topicId());
+                states.put(topic.name(), new TopicState(description, topicSettings));
+            }
+        }
+        return states;
     }
 
-    private static Map<String, String> toMap(Config config) {
-        return config.entries().stream()
-                .filter(entry -> entry.value() != null)
-                .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value));
+    /** Returns false if the topic does not exist, or is the transaction log and may not be described. */
+    private static boolean checkPresence(String topic, short errorCode) {
+        Errors error = Errors.forCode(errorCode);
+        if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
+                || (error == Errors.TOPIC_AUTHORIZATION_FAILED && topic.equals(ClusterState.TRANSACTION_LOG))) {
+            return false;
+        }
+        if (error != Errors.NONE) {
+            throw Futures.createFailure("describe topic " + topic + " and its settings", error.exception());
+        }
+        return true;
     }
 }

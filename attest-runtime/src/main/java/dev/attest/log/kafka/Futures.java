@@ -2,7 +2,6 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -11,8 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaFuture;
@@ -42,10 +39,10 @@ final class Futures {
         return future.toCompletionStage().toCompletableFuture();
     }
 
-    /** Returns a future that is empty if {@code future} fails with one of {@code errorTypes}. */
-    static <T> CompletableFuture<Optional<T>> ignoreErrors(KafkaFuture<T> future, Class<?>... errorTypes) {
-        return toCompletableFuture(future).handle((value, error) -> {
-            if (error != null && Arrays.stream(errorTypes).noneMatch(type -> type.isInstance(unwrapCause(error)))) {
+    /** Returns a future that is empty if {@code future} fails with {@code errorType}. */
+    static <T> CompletableFuture<Optional<T>> ignoreError(CompletableFuture<T> future, Class<?> errorType) {
+        return future.handle((value, error) -> {
+            if (error != null && !errorType.isInstance(unwrapCause(error))) {
                 throw new CompletionException(unwrapCause(error));
             }
             return Optional.ofNullable(value);
@@ -90,9 +87,5 @@ final class Futures {
         Thread thread = new Thread(task, "attest-" + name);
         thread.setDaemon(true);
         return thread;
-    }
-
-    static ExecutorService createExecutor(String name) {
-        return Executors.newSingleThreadExecutor(task -> createThread(name, task));
     }
 }

@@ -10,8 +10,11 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerGuard;
+import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.OffsetLookup;
+import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
-import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,25 +27,27 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.AbstractConfig;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Log} of one application on a Kafka cluster. */
 public final class KafkaLog implements Log {
+    /** For requests that wait for replicas, so that they delay neither each other nor the lookups. */
+    private static final int FENCE_CONNECTION = 1;
+
+    private static final int BACKGROUND_CONNECTION = 2;
+    private static final long CLOSE_TIMEOUT_MS = 500;
+
     private final Topics topics;
     private final ClientSettings settings;
-
-    /** An admin client has one request in flight per broker, so fences and offset lookups have their own. */
-    private final Admin failoverAdmin;
-
-    private final Admin backgroundAdmin;
-    private final SessionFencer fencer;
-    private final OffsetLookup offsetLookup;
+    private final RequestLoop requests;
+    private final ClusterInspector inspector;
     private final OffsetPublisher offsetPublisher;
-    private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
+    private final Map<String, Appender> appenders = new HashMap<>();
+    private @Nullable RequestLoop appendLoop;
 
     private final Map<String, Integer> maxMessageBytes = new ConcurrentHashMap<>();
     private final Set<Client> children = ConcurrentHashMap.newKeySet();
@@ -55,15 +60,16 @@ public final class KafkaLog implements Log {
         this.topics = topics;
         settings = new ClientSettings(config);
         try {
-            failoverAdmin = Admin.create(settings.createAdminSettings("failover"));
-            backgroundAdmin = Admin.create(settings.createAdminSettings("background"));
+            AbstractConfig requestConfig = settings.createRequestConfig();
+            BrokerConnections connections = new BrokerConnections(requestConfig, BrokerConnections.CONNECT_TIMEOUT_MS);
+            requests = new RequestLoop(() -> connections, requestConfig.getInt("default.api.timeout.ms"));
         } catch (KafkaException e) {
             throw new ConfigurationException("Cannot create a Kafka client: " + Futures.describeError(e), e);
         }
-        fencer = new SessionFencer(failoverAdmin, settings.createAdminSettings("fence"));
-        children.add(fencer);
-        offsetLookup = new OffsetLookup(failoverAdmin);
-        offsetPublisher = new OffsetPublisher(backgroundAdmin, topics.applicationId());
+        Futures.createThread("request", requests).start();
+        inspector = new ClusterInspector(requests);
+        offsetPublisher = new OffsetPublisher(
+                requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
     }
 
     /**
@@ -74,13 +80,12 @@ public final class KafkaLog implements Log {
     public static KafkaLog open(AttestConfig config, Topics topics) {
         KafkaLog log = new KafkaLog(config, topics);
         try {
-            // The producers are created on their own threads during the checks.
-            List<Appender> appenders = Stream.of(
-                            topics.getControl().topic(), topics.getHeartbeat().topic(), topics.getChangelog())
-                    .map(log::getAppender)
-                    .toList();
-            log.acceptCluster(new Provisioner(log.backgroundAdmin, config, topics).prepareCluster());
-            appenders.forEach(Appender::loadMetadata);
+            // Its connections are created on its own thread during the checks.
+            RequestLoop appendLoop = log.getAppendLoop();
+            Supplier<Admin> adminFactory = () -> Admin.create(log.settings.createAdminSettings("provision"));
+            log.acceptCluster(new Provisioner(log.inspector, adminFactory, config, topics).prepareCluster());
+            Stream.of(topics.getControl().topic(), topics.getHeartbeat().topic(), topics.getChangelog())
+                    .forEach(appendLoop::addTopic);
             return log;
         } catch (RuntimeException e) {
             log.close();
@@ -91,9 +96,7 @@ public final class KafkaLog implements Log {
     /** Returns a log on which a tool may fence and commit. It creates nothing and refuses nothing. Blocks. */
     public static KafkaLog connectForWriting(AttestConfig config, Topics topics) {
         KafkaLog log = new KafkaLog(config, topics);
-        log.acceptCluster(new ClusterInspector(log.backgroundAdmin)
-                .describeCluster(topics.listAll())
-                .join());
+        log.acceptCluster(log.inspector.describeCluster(topics.listAll()).join());
         return log;
     }
 
@@ -130,30 +133,39 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
         return Futures.translateFailure(
-                "fence session " + sessionId, () -> fencer.fence(topics.getTransactionalId(sessionId)));
+                "fence session " + sessionId,
+                () -> new SessionFencer(
+                                requests,
+                                requests.getDefaultPolicy().withConnection(FENCE_CONNECTION),
+                                topics.getTransactionalId(sessionId))
+                        .fence());
     }
 
     @Override
     public CompletableFuture<OffsetRange> getOffsets(TopicPartition partition) {
-        return Futures.translateFailure("list the offsets of " + partition, () -> offsetLookup.getOffsets(partition));
+        // The two lookups are not atomic, so the start can pass an end that was read earlier.
+        return Futures.translateFailure(
+                "list the offsets of " + partition,
+                () -> OffsetLookup.LOG_START
+                        .getOffset(requests, partition)
+                        .thenCombine(
+                                OffsetLookup.HIGH_WATERMARK.getOffset(requests, partition),
+                                (start, end) -> new OffsetRange(start, Math.max(start, end))));
     }
 
     @Override
     public CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset) {
-        return Futures.translateFailure("delete the records of " + partition + " before offset " + offset, () -> {
-            // The admin client reads -1 as the high watermark.
-            if (offset < 0) {
-                throw new IllegalArgumentException("offset is negative");
-            }
-            return Futures.toCompletableFuture(backgroundAdmin
-                    .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
-                    .all());
-        });
+        return Futures.translateFailure(
+                "delete the records of " + partition + " before offset " + offset,
+                () -> RecordDeletion.deleteRecords(
+                        requests,
+                        requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION),
+                        partition,
+                        offset));
     }
 
     @Override
     public CompletableFuture<LogDescription> describeTopics(List<String> names) {
-        ClusterInspector inspector = new ClusterInspector(backgroundAdmin);
         return Futures.translateFailure(
                 "describe topics " + names,
                 () -> inspector
@@ -167,12 +179,10 @@ public final class KafkaLog implements Log {
     public CompletableFuture<List<String>> findUnsafeSettings() {
         return Futures.translateFailure(
                 "check the Kafka cluster",
-                () -> new ClusterInspector(backgroundAdmin)
-                        .describeCluster(topics.listAll())
-                        .thenApply(cluster -> {
-                            acceptCluster(cluster);
-                            return new SafetyRules(cluster, topics).findViolations();
-                        }));
+                () -> inspector.describeCluster(topics.listAll()).thenApply(cluster -> {
+                    acceptCluster(cluster);
+                    return new SafetyRules(cluster, topics).findViolations();
+                }));
     }
 
     @Override
@@ -186,9 +196,12 @@ public final class KafkaLog implements Log {
             isClosed = true;
         }
         children.forEach(Client::close);
-        failoverAdmin.close(Duration.ZERO);
-        // Lets the last offsets reach the consumer group.
-        backgroundAdmin.close(Duration.ofMillis(500));
+        try {
+            offsetPublisher.waitUntilIdle(CLOSE_TIMEOUT_MS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        requests.close();
     }
 
     private synchronized void acceptCluster(ClusterState cluster) {
@@ -200,7 +213,7 @@ public final class KafkaLog implements Log {
                     .toList();
 
             MarkerGuard guard = new MarkerGuard(
-                    failoverAdmin,
+                    requests,
                     settings.createAdminSettings("marker"),
                     partitions,
                     id -> topics.findSessionId(id).isPresent(),
@@ -221,8 +234,22 @@ public final class KafkaLog implements Log {
                 .toList();
     }
 
-    private Appender getAppender(String topic) {
-        return appenders.computeIfAbsent(topic, unused -> addChild(() -> new Appender(topic, settings)));
+    private synchronized Appender getAppender(String topic) {
+        int connectionIndex = appenders.size() + 1;
+        return appenders.computeIfAbsent(topic, unused -> new Appender(getAppendLoop(), topic, connectionIndex));
+    }
+
+    /** Appends have their own loop because they use the producer's settings. */
+    private synchronized RequestLoop getAppendLoop() {
+        if (appendLoop == null) {
+            RequestLoop loop = new RequestLoop(
+                    () -> new BrokerConnections(settings.createAppenderConfig(), BrokerConnections.CONNECT_TIMEOUT_MS),
+                    Appender.TIMEOUT_MS);
+            Client unused = addChild(() -> loop::close);
+            Futures.createThread("append", loop).start();
+            appendLoop = loop;
+        }
+        return appendLoop;
     }
 
     private synchronized <T extends Client> T addChild(Supplier<T> factory) {

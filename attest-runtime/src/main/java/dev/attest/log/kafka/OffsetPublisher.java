@@ -1,10 +1,18 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.kafka.protocol.CoordinatorRoute;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,27 +21,50 @@ import org.slf4j.LoggerFactory;
 final class OffsetPublisher {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetPublisher.class);
 
-    private final Admin admin;
+    private final RequestLoop loop;
+    private final RequestLoop.Policy policy;
+    private final Route coordinator;
     private final String groupId;
-    private final Map<TopicPartition, OffsetAndMetadata> pending = new HashMap<>();
+    private final Map<TopicPartition, Long> pending = new HashMap<>();
     private boolean isInFlight;
     private boolean isFailing;
 
-    OffsetPublisher(Admin admin, String groupId) {
-        this.admin = admin;
+    OffsetPublisher(RequestLoop loop, RequestLoop.Policy policy, String groupId) {
+        this.loop = loop;
+        this.policy = policy;
+        coordinator = new CoordinatorRoute(loop, CoordinatorType.GROUP, groupId);
         this.groupId = groupId;
     }
 
     synchronized void publishOffsets(Map<TopicPartition, Long> offsets) {
-        offsets.forEach((partition, offset) -> pending.put(partition, new OffsetAndMetadata(offset)));
+        pending.putAll(offsets);
         if (!isInFlight && !pending.isEmpty()) {
             isInFlight = true;
-            Map<TopicPartition, OffsetAndMetadata> batch = Map.copyOf(pending);
+            OffsetCommitRequest.Builder request = createRequest();
             pending.clear();
-            var unused = admin.alterConsumerGroupOffsets(groupId, batch)
-                    .all()
-                    .whenComplete((result, error) -> finishRequest(error));
+            var unused =
+                    loop.execute(coordinator, policy, request).whenComplete((result, error) -> finishRequest(error));
         }
+    }
+
+    /** Lets the last offsets reach the consumer group. */
+    synchronized void waitUntilIdle(long timeoutMs) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+        while (isInFlight && deadlineNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        }
+    }
+
+    private OffsetCommitRequest.Builder createRequest() {
+        Map<String, OffsetCommitRequestTopic> topics = new HashMap<>();
+        pending.forEach((partition, offset) -> topics.computeIfAbsent(
+                        partition.topic(), name -> new OffsetCommitRequestTopic().setName(name))
+                .partitions()
+                .add(new OffsetCommitRequestPartition()
+                        .setPartitionIndex(partition.partition())
+                        .setCommittedOffset(offset)));
+        return OffsetCommitRequest.Builder.forTopicNames(
+                new OffsetCommitRequestData().setGroupId(groupId).setTopics(List.copyOf(topics.values())));
     }
 
     private synchronized void finishRequest(@Nullable Throwable error) {
@@ -46,5 +77,6 @@ final class OffsetPublisher {
         isFailing = error != null;
         isInFlight = false;
         publishOffsets(Map.of());
+        notifyAll();
     }
 }

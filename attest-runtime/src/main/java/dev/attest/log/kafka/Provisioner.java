@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -26,14 +27,14 @@ final class Provisioner {
     private static final int CREATION_ROUND_COUNT = 3;
     private static final int CREATION_TIMEOUT_MS = 2_000;
 
-    private final Admin admin;
+    private final Supplier<Admin> adminFactory;
     private final ClusterInspector inspector;
     private final AttestConfig config;
     private final Topics topics;
 
-    Provisioner(Admin admin, AttestConfig config, Topics topics) {
-        this.admin = admin;
-        this.inspector = new ClusterInspector(admin);
+    Provisioner(ClusterInspector inspector, Supplier<Admin> adminFactory, AttestConfig config, Topics topics) {
+        this.inspector = inspector;
+        this.adminFactory = adminFactory;
         this.config = config;
         this.topics = topics;
     }
@@ -57,7 +58,9 @@ final class Provisioner {
                         .filter(topic -> !cluster.topics().containsKey(topic.name()))
                         .toList();
         if (!missing.isEmpty()) {
-            cluster.topics().putAll(createTopics(missing));
+            try (Admin admin = adminFactory.get()) {
+                cluster.topics().putAll(createTopics(admin, missing));
+            }
             requireSafe(cluster);
         }
         new SafetyRules(cluster, topics).findWarnings().forEach(LOG::warn);
@@ -85,7 +88,7 @@ final class Provisioner {
      * Sends each request once per round and takes a timeout for an unknown outcome. When hundreds of workers start
      * together, the client's own retries overload the controller, long after the first worker has created the topics.
      */
-    private Map<String, TopicState> createTopics(List<NewTopic> missing) {
+    private Map<String, TopicState> createTopics(Admin admin, List<NewTopic> missing) {
         List<String> names = missing.stream().map(NewTopic::name).toList();
         Map<String, TopicState> created = Map.of();
         for (int round = 0; round < CREATION_ROUND_COUNT; round++) {

@@ -3,10 +3,10 @@ package dev.attest.log.kafka.fetch;
 import dev.attest.log.LogReader;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.OffsetLookup;
 import dev.attest.store.InputPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,15 +19,12 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.DisconnectException;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
@@ -44,8 +41,6 @@ final class BrokerFetcher {
     /** A broker has few session slots, and a request for fewer partitions is small anyway. */
     private static final int MIN_SESSION_PARTITIONS = 8;
 
-    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
-
     private final FetchSettings settings;
     private final BrokerConnections connections;
     private final ResponseHandler handler;
@@ -53,7 +48,7 @@ final class BrokerFetcher {
     private final FetchSessionHandler session;
     private long nextPollMs;
     private boolean isShortPolling;
-    private int timeoutDoublings;
+    private int timeoutCount;
 
     BrokerFetcher(
             int brokerId,
@@ -204,25 +199,14 @@ final class BrokerFetcher {
     }
 
     private void sendOffsetLookup(Node broker, List<Demand> demands) {
-        Map<TopicPartition, ListOffsetsPartition> partitions = new HashMap<>();
-        for (Demand demand : demands) {
-            partitions.put(
-                    demand.cursor().partition,
-                    new ListOffsetsPartition()
-                            .setPartitionIndex(demand.cursor().partition.partition())
-                            .setCurrentLeaderEpoch(
-                                    demand.cursor().state.leader.epoch.orElse(-1))
-                            .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP));
-        }
-        ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(
-                        /* requireTimestamp= */ false, IsolationLevel.READ_UNCOMMITTED)
-                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(partitions))
-                .setTimeoutMs(settings.requestTimeoutMs());
-        send(broker, request, 0, demands, response -> {
-            if (BrokerConnections.getBody(response) instanceof ListOffsetsResponse offsets) {
-                handler.handleStartOffsets(demands, offsets);
-            } else {
+        List<TopicPartition> partitions =
+                demands.stream().map(demand -> demand.cursor().partition).toList();
+        send(broker, OffsetLookup.LOG_START.createRequest(partitions, connections), 0, demands, response -> {
+            AbstractResponse body = BrokerConnections.getBody(response);
+            if (body == null) {
                 handler.retryAll(demands);
+            } else {
+                handler.handleStartOffsets(demands, OffsetLookup.LOG_START.readResponse(partitions, body));
             }
         });
     }
@@ -234,18 +218,16 @@ final class BrokerFetcher {
             List<Demand> demands,
             Consumer<ClientResponse> onResponse) {
         demands.forEach(demand -> demand.cursor().state.isInFlight = true);
-        // The timeout grows so that a large response gets through a slow network.
-        int timeoutMs = (int) Math.min(Integer.MAX_VALUE, (long) settings.requestTimeoutMs() << timeoutDoublings);
         connections.send(
                 connection,
                 request,
                 waitMs,
-                timeoutMs,
+                connections.computeRequestTimeoutMs(timeoutCount),
                 response -> completions.execute(() -> {
                     if (response.wasTimedOut()) {
-                        timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);
-                    } else if (response.requestLatencyMs() < settings.requestTimeoutMs() / 2) {
-                        timeoutDoublings = 0;
+                        timeoutCount++;
+                    } else if (response.requestLatencyMs() < connections.computeRequestTimeoutMs(0) / 2) {
+                        timeoutCount = 0;
                     }
                     demands.forEach(demand -> demand.cursor().state.isInFlight = false);
                     onResponse.accept(response);

@@ -7,24 +7,13 @@ import org.apache.kafka.common.config.AbstractConfig;
  *
  * @param intervalMs the period of the fetches for partitions at their end, while these return less than {@code minBytes}
  */
-record FetchSettings(
-        int intervalMs,
-        int minBytes,
-        int maxBytes,
-        int maxPartitionBytes,
-        int requestTimeoutMs,
-        long minRetryDelayMs,
-        long maxRetryDelayMs,
-        String rack) {
+record FetchSettings(int intervalMs, int minBytes, int maxBytes, int maxPartitionBytes, String rack) {
     static FetchSettings readSettings(AbstractConfig config) {
         return new FetchSettings(
                 config.getInt("fetch.max.wait.ms"),
                 config.getInt("fetch.min.bytes"),
                 config.getInt("fetch.max.bytes"),
                 config.getInt("max.partition.fetch.bytes"),
-                config.getInt("request.timeout.ms"),
-                Math.max(1, config.getLong("retry.backoff.ms")),
-                Math.max(1, config.getLong("retry.backoff.max.ms")),
                 config.getString("client.rack"));
     }
 }

@@ -17,8 +17,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.common.errors.InvalidTopicException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the demands of {@link FetchQueues} to brokers. One thread calls it, except for {@link #wakeUp}. */
@@ -41,7 +39,7 @@ public final class Fetcher implements AutoCloseable {
         this.queues = queues;
         settings = FetchSettings.readSettings(config);
         connections = new BrokerConnections(config, BrokerConnections.CONNECT_TIMEOUT_MS);
-        handler = new ResponseHandler(settings, connections);
+        handler = new ResponseHandler(connections);
     }
 
     /** Sends the requests that are due, waits for network I/O or {@link #wakeUp}, and handles the responses. */
@@ -49,12 +47,8 @@ public final class Fetcher implements AutoCloseable {
         long nowMs = BrokerConnections.getNowMs();
         try {
             connections.poll(Math.max(0, sendRequests(nowMs) - nowMs));
-        } catch (TopicAuthorizationException e) {
-            failCursors(e.unauthorizedTopics()::contains, e);
-        } catch (InvalidTopicException e) {
-            failCursors(e.invalidTopics()::contains, e);
         } catch (KafkaException e) {
-            failCursors(topic -> true, e);
+            failCursors(e);
         }
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();
@@ -157,7 +151,8 @@ public final class Fetcher implements AutoCloseable {
         return true;
     }
 
-    private void failCursors(Predicate<String> topicFilter, KafkaException error) {
+    private void failCursors(KafkaException error) {
+        Predicate<String> topicFilter = BrokerConnections.getAffectedTopics(error);
         for (QueueCursor cursor : queues.listCursors()) {
             if (topicFilter.test(cursor.partition.topic())) {
                 cursor.fail(cursor.createFailure(error));

@@ -16,7 +16,7 @@ final class PartitionState {
     long serviceNumber;
 
     long retryAtMs;
-    long retryDelayMs;
+    int failureCount;
 
     /** The source of {@link #leader} and {@link #topicId}. */
     @Nullable

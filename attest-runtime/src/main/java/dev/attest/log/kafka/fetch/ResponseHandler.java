@@ -12,32 +12,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** Decides what each partition's part of a response means for its cursor: batches, a retry or a failure. */
 final class ResponseHandler {
     private record TopicIndex(Uuid topicId, int partition) {}
 
-    private final FetchSettings settings;
     private final BrokerConnections connections;
     private final BatchFilter filter = new BatchFilter();
     private long serviceCount;
 
-    ResponseHandler(FetchSettings settings, BrokerConnections connections) {
-        this.settings = settings;
+    ResponseHandler(BrokerConnections connections) {
         this.connections = connections;
     }
 
@@ -74,20 +71,12 @@ final class ResponseHandler {
         return fetchedBytes;
     }
 
-    void handleStartOffsets(List<Demand> demands, ListOffsetsResponse response) {
-        Map<TopicPartition, ListOffsetsPartitionResponse> results = new HashMap<>();
-        for (ListOffsetsTopicResponse topic : response.topics()) {
-            topic.partitions()
-                    .forEach(result -> results.put(new TopicPartition(topic.name(), result.partitionIndex()), result));
-        }
+    void handleStartOffsets(List<Demand> demands, Function<TopicPartition, Long> startOffsets) {
         for (Demand demand : demands) {
-            ListOffsetsPartitionResponse result = results.get(demand.cursor().partition);
-            if (result != null && result.errorCode() != Errors.NONE.code()) {
-                handleError(demand.cursor(), Errors.forCode(result.errorCode()));
-            } else if (result != null && result.offset() >= 0) {
-                demand.cursor().state.startOffset = result.offset();
-            } else {
-                retryLater(demand.cursor().state);
+            try {
+                demand.cursor().state.startOffset = startOffsets.apply(demand.cursor().partition);
+            } catch (ApiException e) {
+                handleError(demand.cursor(), Errors.forException(e));
             }
         }
     }
@@ -150,7 +139,7 @@ final class ResponseHandler {
         }
         if (!pieces.isEmpty()) {
             cursor.state.serviceNumber = ++serviceCount;
-            cursor.state.retryDelayMs = 0;
+            cursor.state.failureCount = 0;
         } else if (demand.position().offset() == LogReader.EARLIEST) {
             pieces.add(new CommittedBatches(new byte[0], position.offset(), position));
         }
@@ -194,8 +183,6 @@ final class ResponseHandler {
     }
 
     private void backOff(PartitionState state) {
-        state.retryDelayMs =
-                Math.min(settings.maxRetryDelayMs(), Math.max(settings.minRetryDelayMs(), 2 * state.retryDelayMs));
-        state.retryAtMs = BrokerConnections.getNowMs() + state.retryDelayMs;
+        state.retryAtMs = BrokerConnections.getNowMs() + connections.computeRetryDelayMs(state.failureCount++);
     }
 }

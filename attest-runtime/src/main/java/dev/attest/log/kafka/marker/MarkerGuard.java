@@ -1,20 +1,20 @@
 package dev.attest.log.kafka.marker;
 
+import dev.attest.log.kafka.protocol.OffsetLookup;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
@@ -39,7 +39,7 @@ public final class MarkerGuard implements AutoCloseable {
 
     private static final long MAX_POLL_INTERVAL_MS = 100;
 
-    private final Admin admin;
+    private final RequestLoop loop;
     private final Thread repairThread;
 
     /**
@@ -48,14 +48,21 @@ public final class MarkerGuard implements AutoCloseable {
      * @param isSession selects the transactional IDs that follow the rules
      */
     public MarkerGuard(
-            Admin admin,
+            RequestLoop loop,
             Map<String, Object> adminSettings,
             List<TopicPartition> partitions,
             Predicate<String> isSession,
             ThreadFactory threads) {
-        this.admin = admin;
-        repairThread =
-                threads.newThread(new MarkerRepair(admin, new AdminClientConfig(adminSettings), partitions, isSession));
+        this.loop = loop;
+        repairThread = threads.newThread(() -> {
+            Admin admin = Admin.create(adminSettings);
+            try {
+                new MarkerRepair(admin, new AdminClientConfig(adminSettings), partitions, isSession).run();
+            } finally {
+                Thread.interrupted();
+                admin.close(Duration.ZERO);
+            }
+        });
         repairThread.start();
     }
 
@@ -67,18 +74,15 @@ public final class MarkerGuard implements AutoCloseable {
         Set<TopicPartition> undecided = new HashSet<>(offsets.keySet());
         for (long delayMs = 0; !undecided.isEmpty(); delayMs = Math.min(2 * delayMs + 1, MAX_POLL_INTERVAL_MS)) {
             Thread.sleep(delayMs);
+            Map<TopicPartition, Future<Long>> stableOffsets = new HashMap<>();
+            undecided.forEach(
+                    partition -> stableOffsets.put(partition, OffsetLookup.LAST_STABLE.getOffset(loop, partition)));
             try {
-                admin.listOffsets(
-                                undecided.stream()
-                                        .collect(Collectors.toMap(Function.identity(), unused -> OffsetSpec.latest())),
-                                new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-                        .all()
-                        .get()
-                        .forEach((partition, stable) -> {
-                            if (stable.offset() > Objects.requireNonNull(offsets.get(partition))) {
-                                undecided.remove(partition);
-                            }
-                        });
+                for (Map.Entry<TopicPartition, Future<Long>> stable : stableOffsets.entrySet()) {
+                    if (stable.getValue().get() > Objects.requireNonNull(offsets.get(stable.getKey()))) {
+                        undecided.remove(stable.getKey());
+                    }
+                }
             } catch (ExecutionException e) {
                 if (!(e.getCause() instanceof RetriableException)) {
                     throw e;

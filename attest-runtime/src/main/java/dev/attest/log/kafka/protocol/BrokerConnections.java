@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
@@ -17,6 +18,8 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ExponentialBackoff;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,7 @@ public final class BrokerConnections implements AutoCloseable {
     /** After this time without a connection or an expected response, the broker may have failed. */
     private static final long SILENCE_TIMEOUT_MS = 500;
 
+    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final class Connection {
@@ -60,6 +65,7 @@ public final class BrokerConnections implements AutoCloseable {
     private final MetadataRefresher refresher;
     private final Selector selector;
     private final NetworkClient client;
+    private final ExponentialBackoff retryBackoff;
     private final int requestTimeoutMs;
     private final long connectTimeoutMs;
     /** When a connection that the caller waits for needs attention. */
@@ -70,6 +76,8 @@ public final class BrokerConnections implements AutoCloseable {
         this.connectTimeoutMs = connectTimeoutMs;
         LogContext logContext = new LogContext("[" + config.getString("client.id") + "] ");
         requestTimeoutMs = config.getInt("request.timeout.ms");
+        retryBackoff = new ExponentialBackoff(
+                config.getLong("retry.backoff.ms"), 2, config.getLong("retry.backoff.max.ms"), /* jitter= */ 0);
         metadata =
                 new Metadata(
                         config.getLong("retry.backoff.ms"),
@@ -88,10 +96,13 @@ public final class BrokerConnections implements AutoCloseable {
     }
 
     /**
-     * Returns {@code broker} under the ID of its further connection number {@code index}, from 1. A broker handles the
+     * Returns {@code broker} under the ID of its connection number {@code index}. A broker handles the
      * requests of one connection in turn.
      */
     public static Node getConnection(Node broker, int index) {
+        if (index == 0) {
+            return broker;
+        }
         // The network client parses a connection ID as the broker ID.
         return new Node(broker.id(), broker.host(), broker.port(), null, false, "0".repeat(index) + broker.id()) {};
     }
@@ -238,6 +249,25 @@ public final class BrokerConnections implements AutoCloseable {
             throw new InterruptedException();
         }
         metadata.maybeThrowAnyException();
+    }
+
+    /** Returns the topics that an exception of {@link #poll} concerns. */
+    public static Predicate<String> getAffectedTopics(KafkaException error) {
+        if (error instanceof TopicAuthorizationException denied) {
+            return denied.unauthorizedTopics()::contains;
+        }
+        return error instanceof InvalidTopicException invalid ? invalid.invalidTopics()::contains : topic -> true;
+    }
+
+    /** The timeout doubles with each of {@code timeoutCount}, so that a large message gets through a slow network. */
+    public int computeRequestTimeoutMs(int timeoutCount) {
+        return (int)
+                Math.min(Integer.MAX_VALUE, (long) requestTimeoutMs << Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutCount));
+    }
+
+    /** Returns a delay that doubles with each of {@code previousFailureCount}. */
+    public long computeRetryDelayMs(int previousFailureCount) {
+        return Math.max(1, retryBackoff.backoff(previousFailureCount));
     }
 
     /** Makes the current or the next {@link #poll} return. Thread-safe. */

@@ -10,8 +10,6 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -21,7 +19,6 @@ import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.jspecify.annotations.Nullable;
@@ -115,14 +112,8 @@ final class CoordinatorClient {
     }
 
     private Node findCoordinator() throws IOException, InterruptedException {
-        FindCoordinatorRequestData request = new FindCoordinatorRequestData()
-                .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
-                .setCoordinatorKeys(List.of(transactionalId));
-        FindCoordinatorResponseData.Coordinator found = ((FindCoordinatorResponse)
-                        connections.call(connections::findIdleBroker, new FindCoordinatorRequest.Builder(request)))
-                .coordinators()
-                .get(0);
-        Errors.forCode(found.errorCode()).maybeThrow();
-        return new Node(found.nodeId(), found.host(), found.port());
+        return CoordinatorRoute.readCoordinator(connections.call(
+                connections::findIdleBroker,
+                CoordinatorRoute.createRequest(FindCoordinatorRequest.CoordinatorType.TRANSACTION, transactionalId)));
     }
 }

@@ -1,0 +1,292 @@
+package dev.attest.log.kafka.protocol;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the requests of any thread, in order per broker and type, and completes their futures on the thread that runs
+ * it. It sleeps while it has no call. Thread-safe.
+ */
+public final class RequestLoop implements Runnable {
+    /**
+     * @param connectionIndex 0 for a request that is answered at once; any other is kept away from those
+     * @param isRepeatable whether a request is sent again after a transient error
+     */
+    public record Policy(int connectionIndex, long timeoutMs, boolean isRepeatable) {
+        public Policy withConnection(int index) {
+            return new Policy(index, timeoutMs, isRepeatable);
+        }
+    }
+
+    private record Destination(String connectionId, RequestType<?, ?> type) {}
+
+    private final Supplier<BrokerConnections> factory;
+    private final Policy defaultPolicy;
+    private final Queue<Consumer<BrokerConnections>> actions = new ConcurrentLinkedQueue<>();
+    private final Queue<Call<?, ?>> arrivals = new ConcurrentLinkedQueue<>();
+    /** Belongs to the loop's thread. */
+    private final List<Call<?, ?>> calls = new ArrayList<>();
+
+    private volatile @Nullable BrokerConnections activeConnections;
+    private volatile @Nullable Throwable closeCause;
+
+    /** {@link #run} calls {@code factory}. */
+    public RequestLoop(Supplier<BrokerConnections> factory, long defaultTimeoutMs) {
+        this.factory = factory;
+        defaultPolicy = new Policy(0, defaultTimeoutMs, true);
+    }
+
+    public Policy getDefaultPolicy() {
+        return defaultPolicy;
+    }
+
+    /** Calls of equal {@code type} for the same connection can share a request. */
+    public <I, O> CompletableFuture<O> call(Route route, Policy policy, RequestType<I, O> type, I input) {
+        Call<I, O> call = new Call<>(route, policy, type, input);
+        arrivals.add(call);
+        wakeUp();
+        failArrivalsIfClosed();
+        return call.result;
+    }
+
+    /** {@code reader} throws the response's error. */
+    public <O> CompletableFuture<O> call(
+            Route route, Policy policy, AbstractRequest.Builder<?> request, Function<AbstractResponse, O> reader) {
+        RequestType<AbstractRequest.Builder<?>, O> type = new RequestType<>() {
+            @Override
+            public AbstractRequest.Builder<?> createRequest(
+                    List<AbstractRequest.Builder<?>> inputs, BrokerConnections connections) {
+                return request;
+            }
+
+            @Override
+            public Function<AbstractRequest.Builder<?>, O> readResponse(
+                    List<AbstractRequest.Builder<?>> inputs, AbstractResponse response) {
+                return unused -> reader.apply(response);
+            }
+        };
+        return call(route, policy, type, request);
+    }
+
+    /** For a response that holds nothing but errors. */
+    public CompletableFuture<Void> execute(Route route, Policy policy, AbstractRequest.Builder<?> request) {
+        return call(route, policy, request, response -> {
+                    response.errorCounts().keySet().forEach(Errors::maybeThrow);
+                    return response;
+                })
+                .thenAccept(response -> {});
+    }
+
+    /** Starts to load the leaders of {@code topic}. */
+    public void addTopic(String topic) {
+        actions.add(connections -> connections.addTopic(topic));
+        wakeUp();
+    }
+
+    /** Fails all calls. */
+    public void close() {
+        closeCause = new IllegalStateException("the client is closed");
+        wakeUp();
+    }
+
+    @Override
+    public void run() {
+        try (BrokerConnections connections = factory.get()) {
+            activeConnections = connections;
+            while (closeCause == null) {
+                runStep(connections);
+            }
+        } catch (InterruptedException | RuntimeException | Error e) {
+            closeCause = e;
+        }
+        arrivals.addAll(calls);
+        failArrivalsIfClosed();
+    }
+
+    private void wakeUp() {
+        BrokerConnections connections = activeConnections;
+        if (connections != null) {
+            connections.wakeUp();
+        }
+    }
+
+    private void failArrivalsIfClosed() {
+        Throwable cause = closeCause;
+        if (cause != null) {
+            for (Call<?, ?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
+                call.result.completeExceptionally(cause);
+            }
+        }
+    }
+
+    private void runStep(BrokerConnections connections) throws InterruptedException {
+        for (var action = actions.poll(); action != null; action = actions.poll()) {
+            action.accept(connections);
+        }
+        for (Call<?, ?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
+            calls.add(call);
+        }
+        long nowMs = BrokerConnections.getNowMs();
+        long delayMs = sendRequests(connections, nowMs) - nowMs;
+        try {
+            connections.poll(Math.max(0, delayMs));
+        } catch (KafkaException e) {
+            Predicate<String> isAffected = BrokerConnections.getAffectedTopics(e);
+            for (Call<?, ?> call : calls) {
+                // The empty name matches the errors that concern every request.
+                String topic = call.route instanceof Route.Leader leader
+                        ? leader.partition().topic()
+                        : "";
+                if (isAffected.test(topic)) {
+                    call.result.completeExceptionally(e);
+                }
+            }
+        }
+    }
+
+    /** Returns the latest time of the next call. */
+    private long sendRequests(BrokerConnections connections, long nowMs) {
+        long deadlineMs = Long.MAX_VALUE;
+        Map<Destination, List<Call<?, ?>>> batches = new LinkedHashMap<>();
+        for (Call<?, ?> call : calls) {
+            if (nowMs >= call.deadlineMs) {
+                call.result.completeExceptionally(new TimeoutException(
+                        "no answer from Kafka within " + call.policy.timeoutMs() + " ms", call.lastError));
+            }
+            if (call.result.isDone()) {
+                continue;
+            }
+            deadlineMs = Math.min(deadlineMs, call.deadlineMs);
+            if (call.retryAtMs > nowMs) {
+                deadlineMs = Math.min(deadlineMs, call.retryAtMs);
+            } else if (!call.isInFlight) {
+                Node connection = call.findConnection(connections);
+                if (connection == null) {
+                    deadlineMs = Math.min(deadlineMs, nowMs + MetadataRefresher.RETRY_INTERVAL_MS);
+                } else {
+                    batches.computeIfAbsent(
+                                    new Destination(connection.idString(), call.type), unused -> new ArrayList<>())
+                            .add(call);
+                }
+            }
+        }
+        calls.removeIf(call -> call.result.isDone());
+        batches.values().forEach(batch -> batch.get(0).sendBatch(batch, connections));
+        return deadlineMs;
+    }
+
+    private final class Call<I, O> {
+        final CompletableFuture<O> result = new CompletableFuture<>();
+        final Route route;
+        final Policy policy;
+        final RequestType<I, O> type;
+        final I input;
+        final long deadlineMs;
+        Node connection = Node.noNode();
+        boolean isInFlight;
+        int failureCount;
+        int timeoutCount;
+        long retryAtMs;
+
+        @Nullable
+        Throwable lastError;
+
+        Call(Route route, Policy policy, RequestType<I, O> type, I input) {
+            this.route = route;
+            this.policy = policy;
+            this.type = type;
+            this.input = input;
+            deadlineMs = BrokerConnections.getNowMs() + policy.timeoutMs();
+        }
+
+        @Nullable
+        Node findConnection(BrokerConnections connections) {
+            try {
+                Node broker = route.findBroker(connections);
+                if (broker == null) {
+                    return null;
+                }
+                connection = BrokerConnections.getConnection(broker, policy.connectionIndex());
+                return connection;
+            } catch (CompletionException e) {
+                route.handleFailure();
+                result.completeExceptionally(e);
+                return null;
+            }
+        }
+
+        /** {@code candidates} start with this call, and have its type and connection. */
+        @SuppressWarnings("unchecked")
+        void sendBatch(List<Call<?, ?>> candidates, BrokerConnections connections) {
+            if (!connections.connect(connection)) {
+                candidates.forEach(call -> call.route.handleDelay());
+                return;
+            }
+            List<Call<I, O>> typed =
+                    candidates.stream().map(call -> (Call<I, O>) call).toList();
+            List<I> waiting = typed.stream().map(call -> call.input).toList();
+            List<I> inputs = waiting.subList(0, type.countFitting(waiting));
+            List<Call<I, O>> batch = typed.subList(0, inputs.size());
+            batch.forEach(call -> call.isInFlight = true);
+            connections.send(
+                    connection,
+                    type.createRequest(inputs, connections),
+                    connections.computeRequestTimeoutMs(timeoutCount),
+                    response -> actions.add(unused -> handleResponse(batch, inputs, response, connections)));
+        }
+
+        private void handleResponse(
+                List<Call<I, O>> batch, List<I> inputs, ClientResponse response, BrokerConnections connections) {
+            Function<I, O> results = response.hasResponse()
+                    ? type.readResponse(inputs, response.responseBody())
+                    : unused -> {
+                        throw response.versionMismatch() != null
+                                ? response.versionMismatch()
+                                : new DisconnectException("no response from " + connection);
+                    };
+            for (Call<I, O> call : batch) {
+                call.isInFlight = false;
+                call.timeoutCount += response.wasTimedOut() ? 1 : 0;
+                try {
+                    call.result.complete(results.apply(call.input));
+                } catch (RuntimeException e) {
+                    call.handleError(e, connections);
+                }
+            }
+        }
+
+        private void handleError(RuntimeException error, BrokerConnections connections) {
+            route.handleFailure();
+            if (error instanceof InvalidMetadataException) {
+                connections.refreshMetadata();
+            }
+            if (policy.isRepeatable() && error instanceof RetriableException) {
+                lastError = error;
+                retryAtMs = BrokerConnections.getNowMs() + connections.computeRetryDelayMs(failureCount++);
+            } else {
+                result.completeExceptionally(error);
+            }
+        }
+    }
+}

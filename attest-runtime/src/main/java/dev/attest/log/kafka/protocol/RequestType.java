@@ -1,0 +1,19 @@
+package dev.attest.log.kafka.protocol;
+
+import java.util.List;
+import java.util.function.Function;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+
+/** Turns the calls that wait for one broker into one request. A {@link RequestLoop} calls it on its thread. */
+public interface RequestType<I, O> {
+    /** Returns how many of the first {@code inputs} fit into a request: at least one. */
+    default int countFitting(List<I> inputs) {
+        return inputs.size();
+    }
+
+    AbstractRequest.Builder<?> createRequest(List<I> inputs, BrokerConnections connections);
+
+    /** Returns a function that gives the result of each of {@code inputs}, or throws its error. */
+    Function<I, O> readResponse(List<I> inputs, AbstractResponse response);
+}
