@@ -35,6 +35,9 @@ public final class CommitReader implements AutoCloseable {
     public void expectBarrier(@Nullable Barrier expected) {
         barrier = expected;
         hasPassedBarrier = false;
+        if (expected != null) {
+            cursor.expediteFetches();
+        }
     }
 
     public boolean hasPassedBarrier() {

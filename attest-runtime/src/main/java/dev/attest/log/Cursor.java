@@ -29,6 +29,9 @@ public interface Cursor extends AutoCloseable {
     /** Returns the last stable offset as of the latest fetch, or -1 before the first one. */
     long getEndOffset();
 
+    /** A hint that each new record is needed at once from now on, even if that costs a request per record. */
+    default void expediteFetches() {}
+
     @Override
     void close();
 }

@@ -9,7 +9,8 @@ public interface LogReader extends AutoCloseable {
     enum Purpose {
         INPUT,
         CHANGELOG,
-        CONTROL
+        CONTROL,
+        HEARTBEAT
     }
 
     /** As a cursor's start offset: the log start. */
@@ -21,6 +22,9 @@ public interface LogReader extends AutoCloseable {
      * @param wakeup called on any thread when {@link Cursor#poll} has something new to return or throw
      */
     Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup);
+
+    /** A hint that the caller needs no new records for {@code delayMs}, which can save requests. */
+    default void deferFetches(long delayMs) {}
 
     @Override
     void close();

@@ -33,7 +33,7 @@ final class HeartbeatReader implements AutoCloseable {
     HeartbeatReader(PlacementContext context, Runnable onOpen) {
         this.context = context;
         this.onOpen = onOpen;
-        reader = context.log().openReader(LogReader.Purpose.CONTROL);
+        reader = context.log().openReader(LogReader.Purpose.HEARTBEAT);
     }
 
     /** Passes on the fetched heartbeats, and returns whether more may be ready. */

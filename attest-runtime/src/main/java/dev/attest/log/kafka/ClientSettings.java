@@ -54,17 +54,20 @@ final class ClientSettings {
         return merge(KafkaScope.ADMIN, role, defaults, Map.of());
     }
 
-    /** Input is fetched on a period rather than per record: the commit interval hides the delay. */
+    /** Input and standbys are fetched on a period rather than per record: the commit interval hides the delay. */
     AbstractConfig createConsumerConfig(LogReader.Purpose purpose) {
         Map<String, Object> required = new HashMap<>(Map.of(
                 "key.deserializer", ByteArrayDeserializer.class, "value.deserializer", ByteArrayDeserializer.class));
         Map<String, Object> defaults = new HashMap<>(Map.of("fetch.max.bytes", 2 << 20, "receive.buffer.bytes", -1));
         // Fetch tuning that is meant for input must not delay barriers, claims or heartbeats.
-        if (purpose == LogReader.Purpose.INPUT) {
-            defaults.putAll(Map.of("fetch.max.wait.ms", 25, "fetch.min.bytes", 64 << 10));
-        } else {
-            required.put("fetch.max.wait.ms", 0);
-        }
+        int intervalMs = switch (purpose) {
+            case INPUT -> 25;
+            case CHANGELOG -> 100;
+            case HEARTBEAT -> 10;
+            case CONTROL -> 0;
+        };
+        (purpose == LogReader.Purpose.INPUT ? defaults : required)
+                .putAll(Map.of("fetch.max.wait.ms", intervalMs, "fetch.min.bytes", 64 << 10));
         return new ConsumerConfig(
                 merge(KafkaScope.CONSUMER, purpose.name().toLowerCase(Locale.ROOT), defaults, required));
     }

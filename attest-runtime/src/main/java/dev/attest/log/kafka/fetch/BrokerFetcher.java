@@ -46,7 +46,7 @@ final class BrokerFetcher {
     private final ResponseHandler handler;
     private final Executor completions;
     private final FetchSessionHandler session;
-    private long nextPollMs;
+    private final PollPacer pacer;
     private boolean isShortPolling;
     private int timeoutCount;
 
@@ -60,11 +60,12 @@ final class BrokerFetcher {
         this.connections = connections;
         this.handler = handler;
         this.completions = completions;
+        pacer = new PollPacer(settings.intervalMs(), settings.minBytes());
         session = new FetchSessionHandler(new LogContext(), brokerId);
     }
 
     /** Serves those of {@code demands} that a connection can take now, and returns the latest time of the next call. */
-    long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, long nowMs) {
+    long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, long neededAtMs, long nowMs) {
         List<Demand> withoutOffset = new ArrayList<>();
         List<Demand> behind = new ArrayList<>();
         List<Demand> atEnd = new ArrayList<>();
@@ -76,9 +77,9 @@ final class BrokerFetcher {
                     .add(demand);
         }
         long deadlineMs = Long.MAX_VALUE;
-        // The second condition ends the wait if the wall clock was set back.
-        if (nowMs < nextPollMs && nextPollMs - nowMs <= Math.max(SHORT_POLL_MS, settings.intervalMs())) {
-            deadlineMs = atEnd.isEmpty() ? deadlineMs : nextPollMs;
+        long delayMs = pacer.computeDelayMs(neededAtMs, nowMs);
+        if (delayMs > 0 && !atEnd.isEmpty() && atEnd.stream().noneMatch(demand -> demand.cursor().isUrgent)) {
+            deadlineMs = nowMs + delayMs;
             atEnd.clear();
         }
         if (!atEnd.isEmpty() && !isShortPolling) {
@@ -186,15 +187,11 @@ final class BrokerFetcher {
             return;
         }
         long fetchedBytes = handler.handleFetch(demands, fetched);
-        long nowMs = response.receivedTimeMs();
-        if (waitMs == 0 && fetchedBytes == 0) {
-            handler.delayBacklogs(demands);
-        } else if (waitMs > 0 && fetchedBytes == 0 && response.requestLatencyMs() < waitMs / 2) {
-            // A new leader answers at once while its last stable offset is below the position.
-            nextPollMs = nowMs + SHORT_POLL_MS;
-        } else if (waitMs > 0 && fetchedBytes > 0 && fetchedBytes < settings.minBytes() && settings.intervalMs() > 0) {
-            // All brokers are asked at the same times, which saves wakeups.
-            nextPollMs = (nowMs / settings.intervalMs() + 1) * settings.intervalMs();
+        if (waitMs > 0) {
+            pacer.recordResponse(fetchedBytes, response.requestLatencyMs(), response.receivedTimeMs());
+        }
+        if (fetchedBytes == 0 && (waitMs == 0 || response.requestLatencyMs() < waitMs / 2)) {
+            handler.delayUnserved(demands);
         }
     }
 

@@ -129,6 +129,8 @@ public final class FetchQueues {
         /** Belongs to the fetch thread. */
         final PartitionState state = new PartitionState();
 
+        volatile boolean isUrgent;
+
         private final Runnable wakeup;
         private final ArrayDeque<RecordDecoder.Source> queue = new ArrayDeque<>(2);
         private InputPosition returnedPosition;
@@ -195,6 +197,12 @@ public final class FetchQueues {
         @Override
         public long getEndOffset() {
             return endOffset;
+        }
+
+        @Override
+        public void expediteFetches() {
+            isUrgent = true;
+            wakeFetcher.run();
         }
 
         @Override

@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.jspecify.annotations.Nullable;
 
-/** Routes the demands of {@link FetchQueues} to brokers. One thread calls it, except for {@link #wakeUp}. */
+/** Routes the demands of {@link FetchQueues} to brokers. One thread calls it, unless a method says otherwise. */
 public final class Fetcher implements AutoCloseable {
     private static final long EVICTION_CHECK_INTERVAL_MS = 50;
 
@@ -33,6 +33,8 @@ public final class Fetcher implements AutoCloseable {
     private final Map<Integer, BrokerFetcher> brokers = new HashMap<>();
     /** The handling of received responses, outside the network client, which would swallow exceptions. */
     private final Queue<Runnable> completions = new ArrayDeque<>();
+
+    private volatile long neededAtMs;
 
     /** {@code config} has the settings of a consumer. */
     public Fetcher(AbstractConfig config, FetchQueues queues) {
@@ -53,6 +55,11 @@ public final class Fetcher implements AutoCloseable {
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();
         }
+    }
+
+    /** Thread-safe. */
+    public void deferFetches(long delayMs) {
+        neededAtMs = BrokerConnections.getNowMs() + delayMs;
     }
 
     /** Thread-safe. */
@@ -95,7 +102,8 @@ public final class Fetcher implements AutoCloseable {
             int maxBytes = (int) Math.min(settings.maxBytes(), queues.getTotalLimitBytes() / (2L * brokers.size()));
             int shareBytes = (int) Math.min(settings.maxPartitionBytes(), queues.getShareBytes());
             deadlineMs = Math.min(
-                    deadlineMs, broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, nowMs));
+                    deadlineMs,
+                    broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, neededAtMs, nowMs));
         }
         return deadlineMs;
     }

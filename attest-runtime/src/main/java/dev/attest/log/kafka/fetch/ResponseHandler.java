@@ -85,12 +85,15 @@ final class ResponseHandler {
         demands.forEach(demand -> retryLater(demand.cursor().state));
     }
 
-    /** For a fetch without any batch: a broker can throttle, or compaction can have removed the end of the log. */
-    void delayBacklogs(List<Demand> demands) {
+    /**
+     * For an immediate response without any batch. A broker can throttle, compaction can have removed the end of the
+     * log, or a new leader's last stable offset can still be below a position.
+     */
+    void delayUnserved(List<Demand> demands) {
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;
             if (state.resolvePosition(demand.position()).offset()
-                    < demand.cursor().getEndOffset()) {
+                    != demand.cursor().getEndOffset()) {
                 backOff(state);
             }
         }
