@@ -4,6 +4,7 @@ import dev.attest.changelog.Truncator;
 import dev.attest.control.LogMonitor;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
@@ -24,6 +25,7 @@ final class LocalCopy {
     private @Nullable TaskStore store;
     private @Nullable String damage;
     private @Nullable String rebuildReason;
+    private CopyRole role = CopyRole.UNPLACED;
     private boolean isForeign;
     private long closedOffset;
     private long diskBytes;
@@ -61,6 +63,7 @@ final class LocalCopy {
                     evidence.detail() + ". The files are kept; move them away to let this worker rebuild the task");
         }
         store = opened;
+        opened.setRole(role);
         if (evidence.kind() == Evidence.Kind.DAMAGED) {
             markDamaged(evidence.detail());
         } else if (rebuildReason == null && evidence.kind() == Evidence.Kind.ABSENT) {
@@ -69,6 +72,14 @@ final class LocalCopy {
             rebuildReason = "an interrupted rebuild resumed";
         }
         return opened;
+    }
+
+    void setRole(CopyRole newRole) {
+        if (newRole != role && store != null) {
+            store.setRole(newRole);
+            nextMaintenanceMs = Long.MIN_VALUE;
+        }
+        role = newRole;
     }
 
     boolean isOpen() {

@@ -51,6 +51,7 @@ public final class Task {
     private final Backoff claimBackoff = new Backoff(20, 1_000);
     private final Backoff copyBackoff = new Backoff(1_000, 60_000);
     private final RepeatedFinding lostPositions = new RepeatedFinding();
+    private final RoleTracker roles = new RoleTracker();
     private final LateClaims lateClaims;
     private Phase phase;
     private long nextClaimMs = Long.MIN_VALUE;
@@ -156,6 +157,7 @@ public final class Task {
         WorkerId worker = context.ownership().worker();
         boolean isOwner = !isLeaving && control.isOwner(worker);
         boolean isPlaced = isOwner || (!isLeaving && control.isStandby(worker));
+        copy.setRole(roles.updateRole(isOwner, isPlaced, phase, host.getNowMs()));
         String sharedCause = Halt.findSharedCause(control, context);
         if (isOwner) {
             host.getWarmUp().cancel();

@@ -13,6 +13,7 @@ final class JobQueue {
     private final long bytesPerSecond;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private int runningCount;
+    private boolean isPaused;
 
     /** Negative after a large job, which delays the next one. At most one second of the rate. */
     private double creditBytes;
@@ -30,6 +31,17 @@ final class JobQueue {
     void submitJob(BackgroundJob job, long costBytes) {
         synchronized (this) {
             entries.add(new Entry(job, costBytes));
+        }
+        startJobs();
+    }
+
+    /** While paused, no job starts. */
+    void setPaused(boolean paused) {
+        synchronized (this) {
+            if (isPaused == paused) {
+                return;
+            }
+            isPaused = paused;
         }
         startJobs();
     }
@@ -68,7 +80,7 @@ final class JobQueue {
         while (!entries.isEmpty() && entries.element().job().isCancelled()) {
             entries.remove();
         }
-        if (entries.isEmpty() || runningCount == maxRunningCount || creditBytes < 0) {
+        if (isPaused || entries.isEmpty() || runningCount == maxRunningCount || creditBytes < 0) {
             return null;
         }
         Entry entry = entries.remove();

@@ -4,6 +4,7 @@ import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateReader;
@@ -32,6 +33,7 @@ final class LocalTaskStore implements TaskStore {
     private TaskState state;
     private Maintenance maintenance;
     private @Nullable TaskWriteBuffer buffer;
+    private CopyRole role = CopyRole.STANDBY;
 
     /** Why only {@link #wipe} and {@link #close} are allowed, if so. */
     private @Nullable String failure;
@@ -79,6 +81,14 @@ final class LocalTaskStore implements TaskStore {
     @Override
     public boolean isComplete() {
         return state.isComplete();
+    }
+
+    @Override
+    public void setRole(CopyRole newRole) {
+        role = newRole;
+        if (failure == null) {
+            maintenance.setRole(role);
+        }
     }
 
     @Override
@@ -131,6 +141,7 @@ final class LocalTaskStore implements TaskStore {
         boolean mustWait = state.isComplete()
                 && state.getStores().stream()
                         .anyMatch(store -> store.table() instanceof KeyValueTable table && table.isVerificationSlow());
+        maintenance.setVerificationAwaited(mustWait);
         if (mustWait) {
             requestCheckpoint();
         }
@@ -141,6 +152,7 @@ final class LocalTaskStore implements TaskStore {
     public WriteBuffer openWriteBuffer(List<StoreDefinition> definitions) {
         requireComplete();
         dropBuffer();
+        setRole(role.isOwner() ? role : CopyRole.OWNER);
         runOrFail(() -> buffer = new TaskWriteBuffer(state, definitions));
         return Objects.requireNonNull(buffer);
     }
@@ -177,6 +189,7 @@ final class LocalTaskStore implements TaskStore {
         state = createState();
         maintenance = new Maintenance(shared, identity, directory, state, random);
         failure = null;
+        setRole(role);
     }
 
     @Override

@@ -1,13 +1,19 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CopyRole;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.FileReference;
+import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +38,11 @@ final class Maintenance {
     private @Nullable Checkpoint frozen;
     private @Nullable RunningJob flush;
     private @Nullable RunningJob merge;
+    private @Nullable RunningJob load;
+    private boolean isLoadQueued;
     private int nextMergeIndex;
+    private CopyRole role = CopyRole.STANDBY;
+    private boolean isVerificationAwaited;
 
     Maintenance(
             SharedResources shared,
@@ -51,9 +61,33 @@ final class Maintenance {
     }
 
     void loadManifest(Manifest manifest) {
-        state.loadManifest(manifest, reference -> publisher.addFile(directory.openFile(reference)));
+        state.loadManifest(manifest, openFiles(manifest.listFiles())::get);
         publisher.setDurableManifest(manifest);
         flushed = captureCheckpoint();
+    }
+
+    /** Reads the footers in parallel if the disk is slow. The publisher closes the files, also after a failure. */
+    private Map<FileReference, BlockFile> openFiles(List<FileReference> references) {
+        BlockFile[] files = new BlockFile[references.size()];
+        try {
+            shared.fileSystem()
+                    .runReads(files.length, index -> files[index] = directory.openFile(references.get(index)));
+        } finally {
+            publisher.addFiles(Arrays.stream(files).filter(Objects::nonNull).toList());
+        }
+        return publisher.getLiveFiles();
+    }
+
+    void setRole(CopyRole newRole) {
+        shared.recoveringCount()
+                .addAndGet((newRole == CopyRole.RECOVERING ? 1 : 0) - (role == CopyRole.RECOVERING ? 1 : 0));
+        role = newRole;
+        state.setMemoryPriority(role.isOwner() ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
+    }
+
+    /** A verification runs as a merge. If the task waits for it, it must not wait for recovering tasks. */
+    void setVerificationAwaited(boolean isAwaited) {
+        isVerificationAwaited = isAwaited;
     }
 
     void advance(long nowMs) {
@@ -63,27 +97,33 @@ final class Maintenance {
         if (policy.isDue(nowMs, state.isComplete()) && flush == null) {
             startFlush();
         }
-        if (merge == null) {
+        boolean isDeferred = shared.recoveringCount().get() > 0;
+        shared.standbyLoads().setPaused(isDeferred);
+        if (role.isOwner() || (role == CopyRole.STANDBY && !isDeferred)) {
+            startLoad();
+        }
+        if (merge == null && (!isDeferred || isVerificationAwaited)) {
             startMerge();
         }
         installJobs();
         publisher.advance();
-        scrubber.advance(nowMs, publisher.getLiveFiles());
+        if (!isDeferred) {
+            scrubber.advance(nowMs, publisher.getLiveFiles());
+        }
         state.trimCaches();
     }
 
     void close() {
-        if (flush != null) {
-            flush.job().cancel();
-        }
-        if (merge != null) {
-            merge.job().cancel();
-        }
+        setRole(CopyRole.UNPLACED);
+        Stream.of(flush, merge, load)
+                .filter(Objects::nonNull)
+                .forEach(running -> Objects.requireNonNull(running).job().cancel());
         scrubber.cancel();
         publisher.close();
         policy.close();
         flush = null;
         merge = null;
+        load = null;
         flushed = null;
         frozen = null;
     }
@@ -97,6 +137,33 @@ final class Maintenance {
         shared.executor().execute(flush.job());
     }
 
+    private void startLoad() {
+        if (load == null) {
+            List<TableJob> tableJobs = new ArrayList<>();
+            for (TaskState.Store store : state.getStores()) {
+                TableJob tableJob = store.table().prepareLoad(role.isOwner());
+                if (tableJob != null) {
+                    // Key-value stores come last in a commit, and first here: a set's lookups can load their own
+                    // filters.
+                    tableJobs.add(0, tableJob);
+                }
+            }
+            if (tableJobs.isEmpty()) {
+                return;
+            }
+            load = createJob(tableJobs);
+            isLoadQueued = true;
+            if (!role.isOwner()) {
+                shared.standbyLoads().submitJob(load.job(), 0);
+            }
+        }
+        // A promotion overtakes the queue. A job's second run does nothing.
+        if (isLoadQueued && role.isOwner()) {
+            isLoadQueued = false;
+            shared.executor().execute(load.job());
+        }
+    }
+
     private void startMerge() {
         if (flushed == null) {
             return;
@@ -107,7 +174,7 @@ final class Maintenance {
             TableJob tableJob = flushed.stores().get(nextMergeIndex).table().prepareMerge(isComplete);
             if (tableJob != null) {
                 merge = createJob(List.of(tableJob));
-                // A job without cost, such as a filter load, must not wait behind the merges of other tasks.
+                // A job without cost, such as an expiry, must not wait behind the merges of other tasks.
                 if (tableJob.getCostBytes() == 0) {
                     shared.executor().execute(merge.job());
                 } else {
@@ -126,7 +193,11 @@ final class Maintenance {
             policy.recordFlush();
             isChanged = true;
         }
-        if (merge != null && installJob(merge)) {
+        if (load != null && installJob(load)) {
+            load = null;
+        }
+        // A merge replaces files that a load can be reading.
+        if (merge != null && load == null && installJob(merge)) {
             merge = null;
             isChanged = true;
         }
@@ -139,7 +210,7 @@ final class Maintenance {
         if (!running.job().isDone()) {
             return false;
         }
-        running.job().takeFiles().forEach(publisher::addFile);
+        publisher.addFiles(running.job().takeFiles());
         running.tableJobs().forEach(TableJob::install);
         return true;
     }

@@ -51,12 +51,18 @@ final class ManifestPublisher {
         return openFiles;
     }
 
-    BlockFile addFile(BlockFile file) {
-        if (openFiles.putIfAbsent(file.getReference(), file) != null) {
-            file.close();
-            throw new CorruptionException(file.getReference().getFileName() + " is named twice");
+    /** Takes over all of {@code files}, even if it throws. */
+    void addFiles(List<BlockFile> files) {
+        List<BlockFile> duplicates = new ArrayList<>();
+        for (BlockFile file : files) {
+            if (openFiles.putIfAbsent(file.getReference(), file) != null) {
+                file.close();
+                duplicates.add(file);
+            }
         }
-        return file;
+        if (!duplicates.isEmpty()) {
+            throw new CorruptionException(duplicates.get(0).getReference().getFileName() + " is named twice");
+        }
     }
 
     /** Makes {@code manifest} the next one to publish. */

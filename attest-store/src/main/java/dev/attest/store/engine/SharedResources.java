@@ -3,6 +3,7 @@ package dev.attest.store.engine;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.io.FileSystem;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the tasks of one state directory share. */
 record SharedResources(
@@ -11,7 +12,9 @@ record SharedResources(
         SharedMemory memory,
         TrackingExecutor executor,
         JobQueue merges,
-        JobQueue scrubs) {
+        JobQueue scrubs,
+        JobQueue standbyLoads,
+        AtomicInteger recoveringCount) {
     /** Merges and scrubbing wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
     private static final int START_DELAY_DIVISOR = 6;
 
@@ -23,6 +26,8 @@ record SharedResources(
                 SharedMemory.divideBudget(options.memoryBudgetBytes()),
                 new TrackingExecutor(executor),
                 new JobQueue(executor, options.maxConcurrentMerges(), options.backgroundBytesPerSecond(), startDelayMs),
-                new JobQueue(executor, 1, options.scrubBytesPerSecond(), startDelayMs));
+                new JobQueue(executor, 1, options.scrubBytesPerSecond(), startDelayMs),
+                new JobQueue(executor, 1, options.backgroundBytesPerSecond(), 0),
+                new AtomicInteger());
     }
 }

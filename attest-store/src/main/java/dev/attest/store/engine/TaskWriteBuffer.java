@@ -15,7 +15,6 @@ import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.kv.KeyValueTable;
-import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.WindowedSetTable;
@@ -53,7 +52,6 @@ final class TaskWriteBuffer implements WriteBuffer {
             }
         }
         stores.values().forEach(store -> store.table().openBuffer(store.definition()));
-        state.setMemoryPriority(MemoryAccount.Priority.ACTIVE);
     }
 
     Table getTable(String name) {
@@ -74,7 +72,6 @@ final class TaskWriteBuffer implements WriteBuffer {
     void drop() {
         stores.values().forEach(store -> store.table().dropBuffer());
         stores.clear();
-        state.setMemoryPriority(MemoryAccount.Priority.STANDBY);
         isDropped = true;
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,30 +79,19 @@ public final class BlockFile implements AutoCloseable {
      * and returns the payload length. {@code target} needs {@link #BLOCK_BYTES} per block.
      */
     public int readBlocks(long firstBlockIndex, int blockCount, byte[] target, int offset) {
-        if (firstBlockIndex < 0 || firstBlockIndex >= reference.getBlockCount()) {
-            throw new CorruptionException(
-                    path + " has " + reference.getBlockCount() + " blocks, not block " + firstBlockIndex);
-        }
+        checkBlockIndex(firstBlockIndex);
         long start = firstBlockIndex * BLOCK_BYTES;
-        int byteCount =
-                (int) Math.min((long) blockCount * BLOCK_BYTES, reference.getDiskBytes() - FOOTER_BYTES - start);
+        int byteCount = (int) (getDiskPosition(firstBlockIndex + blockCount) - start);
         try {
             file.read(ByteBuffer.wrap(target, offset, byteCount), start);
-        } catch (EOFException e) {
-            throw new CorruptionException(path + " ends before byte " + (start + byteCount));
         } catch (IOException e) {
-            throw new StoreException("cannot read block " + firstBlockIndex + " of " + path + ": " + e, e);
+            throw describeReadFailure(firstBlockIndex, start + byteCount, e);
         }
         int payloadLength = 0;
         for (int index = 0; index * BLOCK_BYTES < byteCount; index++) {
             int source = offset + index * BLOCK_BYTES;
             int length = Math.min(BLOCK_BYTES, byteCount - index * BLOCK_BYTES) - 4;
-            int actual = computeChecksum(reference.id(), firstBlockIndex + index, target, source, length);
-            int expected = Bytes.getInt(target, source + length);
-            if (actual != expected) {
-                throw new CorruptionException("block %d of %s has checksum %08x, expected %08x"
-                        .formatted(firstBlockIndex + index, path, actual, expected));
-            }
+            verifyChecksum(firstBlockIndex + index, target, source, length);
             if (index > 0) {
                 System.arraycopy(target, source, target, offset + payloadLength, length);
             }
@@ -136,9 +126,38 @@ public final class BlockFile implements AutoCloseable {
 
     /** Verifies the blocks from {@code firstBlockIndex} up to {@code endBlockIndex}. */
     public void verifyBlocks(long firstBlockIndex, long endBlockIndex) {
-        byte[] buffer = new byte[(int) Math.min(MAX_BLOCKS_PER_READ, endBlockIndex - firstBlockIndex) * BLOCK_BYTES];
-        for (long index = firstBlockIndex; index < endBlockIndex; index += MAX_BLOCKS_PER_READ) {
-            readBlocks(index, (int) Math.min(MAX_BLOCKS_PER_READ, endBlockIndex - index), buffer, 0);
+        if (firstBlockIndex < endBlockIndex) {
+            scanBlocks(firstBlockIndex, endBlockIndex, (block, blockIndex) -> {});
+        }
+    }
+
+    /** Passes each block of a range that is read only once to {@code blocks}, with its index. The array is reused. */
+    public void scanBlocks(long firstBlockIndex, long endBlockIndex, ObjLongConsumer<byte[]> blocks) {
+        checkBlockIndex(firstBlockIndex);
+        checkBlockIndex(endBlockIndex - 1);
+        long end = getDiskPosition(endBlockIndex);
+        byte[] block = new byte[BLOCK_BYTES];
+        long[] nextIndex = {firstBlockIndex};
+        try {
+            file.scanRange(firstBlockIndex * BLOCK_BYTES, end, chunk -> {
+                while (chunk.hasRemaining()) {
+                    int byteCount = Math.min(BLOCK_BYTES, chunk.remaining());
+                    chunk.get(block, 0, byteCount);
+                    verifyChecksum(nextIndex[0], block, 0, byteCount - 4);
+                    blocks.accept(block, nextIndex[0]++);
+                }
+            });
+        } catch (IOException e) {
+            throw describeReadFailure(nextIndex[0], end, e);
+        }
+    }
+
+    /** Makes later reads fast, by reading the whole file into the page cache unless it is there. */
+    public void preload() {
+        try {
+            file.preload();
+        } catch (IOException e) {
+            throw describeReadFailure(0, reference.getDiskBytes(), e);
         }
     }
 
@@ -183,6 +202,33 @@ public final class BlockFile implements AutoCloseable {
         if (!Arrays.equals(actual, expected)) {
             throw new CorruptionException(path + " has footer " + HexFormat.of().formatHex(actual) + ", expected "
                     + HexFormat.of().formatHex(expected));
+        }
+    }
+
+    private void verifyChecksum(long blockIndex, byte[] array, int offset, int length) {
+        int actual = computeChecksum(reference.id(), blockIndex, array, offset, length);
+        int expected = Bytes.getInt(array, offset + length);
+        if (actual != expected) {
+            throw new CorruptionException(
+                    "block %d of %s has checksum %08x, expected %08x".formatted(blockIndex, path, actual, expected));
+        }
+    }
+
+    /** Returns the start of a block, or that of the footer. */
+    private long getDiskPosition(long blockIndex) {
+        return Math.min(blockIndex * BLOCK_BYTES, reference.getDiskBytes() - FOOTER_BYTES);
+    }
+
+    private StoreException describeReadFailure(long blockIndex, long end, IOException cause) {
+        return cause instanceof EOFException
+                ? new CorruptionException(path + " ends before byte " + end)
+                : new StoreException("cannot read block " + blockIndex + " of " + path + ": " + cause, cause);
+    }
+
+    private void checkBlockIndex(long blockIndex) {
+        if (blockIndex < 0 || blockIndex >= reference.getBlockCount()) {
+            throw new CorruptionException(
+                    path + " has " + reference.getBlockCount() + " blocks, not block " + blockIndex);
         }
     }
 

@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +77,16 @@ final class DescriptorCache {
             } finally {
                 releaseDescriptor();
             }
+        }
+
+        @Override
+        public void scanRange(long start, long end, Consumer<ByteBuffer> chunks) throws IOException {
+            SequentialReads.scanRange(path, this, start, end, chunks);
+        }
+
+        @Override
+        public void preload() throws IOException {
+            SequentialReads.preload(path, this);
         }
 
         @Override

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,5 +61,20 @@ public interface FileSystem {
 
         /** Fills the remaining bytes of {@code target}, or throws {@link java.io.EOFException}. */
         void read(ByteBuffer target, long position) throws IOException;
+
+        /**
+         * Reads bytes that will not be read again soon, and passes them on in order. {@code start} is a multiple of
+         * {@link BlockFile#BLOCK_BYTES}, as is the length of each chunk but the last. A chunk is valid during its call.
+         */
+        default void scanRange(long start, long end, Consumer<ByteBuffer> chunks) throws IOException {
+            ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(16 * BlockFile.BLOCK_BYTES, end - start));
+            for (long position = start; position < end; position += buffer.capacity()) {
+                read(buffer.clear().limit((int) Math.min(buffer.capacity(), end - position)), position);
+                chunks.accept(buffer.flip());
+            }
+        }
+
+        /** Brings the whole file into the operating system's cache, if it has one. */
+        default void preload() throws IOException {}
     }
 }

@@ -36,12 +36,17 @@ final class LocalFile implements FileSystem.ReadableFile, FileSystem.WritableFil
     @Override
     public void read(ByteBuffer target, long position) throws IOException {
         while (target.hasRemaining()) {
-            int byteCount = getResult(channel.read(target, position));
+            int byteCount = readOnce(target, position);
             if (byteCount < 0) {
                 throw new EOFException("end of file at position " + position);
             }
             position += byteCount;
         }
+    }
+
+    /** Returns the number of bytes that one system call has read, or -1 at the end of the file. */
+    int readOnce(ByteBuffer target, long position) throws IOException {
+        return getResult(channel.read(target, position));
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class KeyValueTable implements Table {
     private long otherBytes;
     private long windowStartSequence;
     private int sweptBytes;
+    private boolean wasOwner;
 
     private KeyValueTable(TableContext context, long seed) {
         this.context = context;
@@ -202,6 +203,14 @@ public final class KeyValueTable implements Table {
         return isComplete && !isVerified
                 ? new VerificationJob()
                 : committed.runs.prepareMerge(flushedState.content.byteCount);
+    }
+
+    /** A standby reads no entries, so its runs can have left the page cache by the time of its promotion. */
+    @Override
+    public @Nullable TableJob prepareLoad(boolean isOwner) {
+        boolean isPromoted = isOwner && !wasOwner;
+        wasOwner = isOwner;
+        return isPromoted ? committed.runs.preparePreload() : null;
     }
 
     @Override

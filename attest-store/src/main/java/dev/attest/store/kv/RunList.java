@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.table.JobContext;
 import dev.attest.store.table.TableContext;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The runs of one store, newest first, and the policy that merges them. */
 final class RunList {
+    /** Reading this much in sequence takes about as long as the random reads of a thousand lookups. */
+    private static final long MAX_PRELOAD_BYTES = 64 << 20;
+
     private final List<RunReader> readers = new ArrayList<>();
     private final TableContext context;
 
@@ -84,8 +88,40 @@ final class RunList {
         return runCount > 4 * fanIn ? new MergeJob(0, fanIn) : null;
     }
 
+    /** Returns a job that reads the newest runs into the page cache, or null if there is none. */
+    @Nullable
+    TableJob preparePreload() {
+        List<BlockFile> files = new ArrayList<>();
+        long byteCount = 0;
+        for (Run run : copyRuns()) {
+            byteCount += run.getFile().getLength();
+            if (byteCount <= MAX_PRELOAD_BYTES) {
+                files.add(run.getFile());
+            }
+        }
+        return files.isEmpty() ? null : new PreloadJob(files);
+    }
+
     private long getLength(int index) {
         return readers.get(index).getRun().getFile().getLength();
+    }
+
+    private record PreloadJob(List<BlockFile> files) implements TableJob {
+        @Override
+        public long getCostBytes() {
+            return 0;
+        }
+
+        @Override
+        public void run(JobContext jobContext) {
+            for (BlockFile file : files) {
+                jobContext.checkCancelled();
+                file.preload();
+            }
+        }
+
+        @Override
+        public void install() {}
     }
 
     private final class MergeJob implements TableJob {

@@ -22,7 +22,6 @@ final class BloomFilter {
     static final int SELECTOR_BITS_PER_WORD = 6;
 
     private static final int ENTRIES_PER_LINE = 32;
-    private static final int BLOCKS_PER_READ = 16;
 
     private final int lineCount;
     private final int wordCount;
@@ -41,15 +40,11 @@ final class BloomFilter {
     /** Reads the first {@code wordCount} words of each line of a run's filter. */
     static BloomFilter readFrom(BlockFile file, RunLayout layout, int wordCount) {
         BloomFilter filter = new BloomFilter(layout.filterLineCount(), wordCount);
-        int blockCount = layout.getFilterBlockCount();
-        byte[] buffer = new byte[Math.min(BLOCKS_PER_READ, blockCount) * BlockFile.BLOCK_BYTES];
-        for (int block = 0; block < blockCount; block++) {
-            if (block % BLOCKS_PER_READ == 0) {
-                int readCount = Math.min(BLOCKS_PER_READ, blockCount - block);
-                file.readBlocks((long) layout.dataBlockCount() + block, readCount, buffer, 0);
-            }
-            filter.decodeBlock(block, buffer, block % BLOCKS_PER_READ * BlockFile.PAYLOAD_BYTES);
-        }
+        long firstBlock = layout.dataBlockCount();
+        file.scanBlocks(
+                firstBlock,
+                firstBlock + layout.getFilterBlockCount(),
+                (block, blockIndex) -> filter.decodeBlock((int) (blockIndex - firstBlock), block));
         return filter;
     }
 
@@ -120,16 +115,16 @@ final class BloomFilter {
         byte[] block = new byte[BlockFile.PAYLOAD_BYTES];
         for (int offset = 0; offset < words.length; offset += LINES_PER_BLOCK * WORDS_PER_LINE) {
             int blockWordCount = Math.min(LINES_PER_BLOCK * WORDS_PER_LINE, words.length - offset);
-            wrapWords(block, 0).put(words, offset, blockWordCount);
+            wrapWords(block).put(words, offset, blockWordCount);
             Arrays.fill(block, 8 * blockWordCount, block.length, (byte) 0);
             output.write(block, 0, block.length);
         }
     }
 
-    private void decodeBlock(int block, byte[] buffer, int bufferOffset) {
+    private void decodeBlock(int block, byte[] buffer) {
         int firstLine = block * LINES_PER_BLOCK;
         int blockLineCount = Math.min(LINES_PER_BLOCK, lineCount - firstLine);
-        LongBuffer source = wrapWords(buffer, bufferOffset);
+        LongBuffer source = wrapWords(buffer);
         if (wordCount == WORDS_PER_LINE) {
             source.get(words, firstLine * wordCount, blockLineCount * wordCount);
             return;
@@ -139,8 +134,8 @@ final class BloomFilter {
         }
     }
 
-    private static LongBuffer wrapWords(byte[] array, int offset) {
-        return ByteBuffer.wrap(array, offset, LINES_PER_BLOCK * LINE_BYTES)
+    private static LongBuffer wrapWords(byte[] array) {
+        return ByteBuffer.wrap(array, 0, LINES_PER_BLOCK * LINE_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asLongBuffer();
     }

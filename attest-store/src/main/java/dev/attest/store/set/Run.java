@@ -13,6 +13,7 @@ final class Run {
     private final BlockFile file;
     private final RunLayout layout;
     private final EntryFormat format;
+    private final Object filterLock = new Object();
     private volatile @Nullable RunIndex index;
     private volatile @Nullable BloomFilter filter;
 
@@ -45,15 +46,20 @@ final class Run {
         return current == null ? 0 : current.getWordCount();
     }
 
-    /** Keeps {@code wordCount} words of each filter line in memory. Reads the file only to add words. */
-    void resizeFilter(int wordCount) {
+    /** Keeps at least {@code wordCount} words of each filter line in memory. Waits for another thread's load. */
+    void loadFilter(int wordCount) {
+        synchronized (filterLock) {
+            if (getFilterWordCount() < wordCount) {
+                filter = BloomFilter.readFrom(file, layout, wordCount);
+            }
+        }
+    }
+
+    /** Keeps at most {@code wordCount} words of each filter line in memory. */
+    void truncateFilter(int wordCount) {
         BloomFilter current = filter;
-        if (wordCount == 0) {
-            filter = null;
-        } else if (current == null || current.getWordCount() < wordCount) {
-            filter = BloomFilter.readFrom(file, layout, wordCount);
-        } else if (current.getWordCount() > wordCount) {
-            filter = current.truncateLines(wordCount);
+        if (current != null && current.getWordCount() > wordCount) {
+            filter = wordCount == 0 ? null : current.truncateLines(wordCount);
         }
     }
 

@@ -30,7 +30,7 @@ final class RunSet {
     private long lastFlushedStamp = SetState.NO_STAMP;
     private long filterBytes;
     private int filterWordCount;
-    /** Whether no maintenance was due, and neither the runs, the flushed commit nor the filter size has changed since. */
+    /** Whether no expiry or merge was due, and neither the runs nor the flushed commit has changed since. */
     private boolean isIdle;
 
     RunSet(MemoryAccount memory) {
@@ -90,23 +90,33 @@ final class RunSet {
 
     boolean hasLoadedFilters() {
         int wordCount = updateFilterWordCount();
-        return runs.stream().allMatch(run -> run.getFilterWordCount() >= wordCount);
+        for (Run run : runs) {
+            if (run.getFilterWordCount() < wordCount) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    /** Returns the first that is due of a filter load, an expiry and a merge, or null. */
+    /** Returns a job that loads the missing filters, smallest first, or null. */
     @Nullable
-    TableJob prepareMaintenance(SetState flushed, MergePolicy policy, PairHasher hasher, boolean isComplete) {
-        int wordCount = updateFilterWordCount();
-        if (isIdle) {
+    TableJob prepareLoad() {
+        if (hasLoadedFilters()) {
             return null;
         }
+        int wordCount = filterWordCount;
         List<Run> unloaded = runs.stream()
                 .filter(run -> run.getFilterWordCount() < wordCount)
                 .sorted(Comparator.comparingLong(Run::getEntryCount))
                 .toList();
-        if (!unloaded.isEmpty()) {
-            // Lookups are slow until the load ends, so it is exempt from the rate limit.
-            return new RunJob(0, context -> loadFilters(unloaded, wordCount, context), unused -> {});
+        return new RunJob(0, context -> loadFilters(unloaded, wordCount, context), unused -> {});
+    }
+
+    /** Returns the expiry that is due, or else the merge, or null. */
+    @Nullable
+    TableJob prepareMerge(SetState flushed, MergePolicy policy, PairHasher hasher, boolean isComplete) {
+        if (isIdle) {
+            return null;
         }
         long expiryFloor = flushed.expiryFloor();
         List<Run> expired = runs.stream()
@@ -129,7 +139,7 @@ final class RunSet {
     private static @Nullable Run loadFilters(List<Run> unloaded, int wordCount, JobContext context) {
         for (Run run : unloaded) {
             context.checkCancelled();
-            run.resizeFilter(wordCount);
+            run.loadFilter(wordCount);
         }
         return null;
     }
@@ -141,12 +151,9 @@ final class RunSet {
                 filterWordCount < BloomFilter.WORDS_PER_LINE && affordable >= (filterWordCount + 1) * GROWTH_MARGIN;
         if (affordable < filterWordCount || canGrow) {
             filterWordCount = (int) Math.min(BloomFilter.WORDS_PER_LINE, affordable);
-            isIdle = false;
         }
         for (Run run : runs) {
-            if (run.getFilterWordCount() > filterWordCount) {
-                run.resizeFilter(filterWordCount);
-            }
+            run.truncateFilter(filterWordCount);
         }
         return filterWordCount;
     }
@@ -157,7 +164,7 @@ final class RunSet {
             // Reading a small filter whole costs less than reading one block of it for each pair.
             if (run.getFilter() == null
                     && run.getLayout().getFilterBlockCount() <= SEQUENTIAL_BLOCKS_PER_RANDOM_READ * (to - from)) {
-                run.resizeFilter(updateFilterWordCount());
+                run.loadFilter(updateFilterWordCount());
             }
         }
         RunProbe.findStamps(runs, pairs, from, to, fileSystem);

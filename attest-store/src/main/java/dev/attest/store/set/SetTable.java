@@ -178,7 +178,12 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable TableJob prepareMerge(boolean isComplete) {
-        return runs.prepareMaintenance(flushedState, mergePolicy, hasher, isComplete);
+        return runs.prepareMerge(flushedState, mergePolicy, hasher, isComplete);
+    }
+
+    @Override
+    public @Nullable TableJob prepareLoad(boolean isOwner) {
+        return runs.prepareLoad();
     }
 
     @Override

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The files and the manifest section always describe exactly that commit. The task store owns all files: it opens them,
  * and closes and deletes those that {@link #getFiles} stops listing once no manifest names them.
  *
- * <p>At most one flush and one merge are in flight. Either can be prepared and installed while the other runs, so a
+ * <p>At most one flush, one merge and one load are in flight. A flush and a merge are installed in any order, so a
  * flush neither reads nor replaces a file.
  */
 public interface Table {
@@ -68,13 +68,21 @@ public interface Table {
     TableJob prepareFlush();
 
     /**
-     * Returns the merge, expiry or filter load that is due, or null. It must preserve the state at the flushed commit, so
+     * Returns the merge or expiry that is due, or null. It must preserve the state at the flushed commit, so
      * it expires by that commit's floor. Called about every 100 ms, subject to the rate limit.
      *
      * @param isComplete whether the flushed commit is complete; false during a rebuild
      */
     @Nullable
     TableJob prepareMerge(boolean isComplete);
+
+    /**
+     * Returns a job that reads what lookups need to be fast, or null. No merge is installed while it runs.
+     *
+     * @param isOwner whether lookups are imminent; false for a standby
+     */
+    @Nullable
+    TableJob prepareLoad(boolean isOwner);
 
     /** Returns whether the table has loaded what it keeps in memory for lookups. */
     default boolean isWarm() {

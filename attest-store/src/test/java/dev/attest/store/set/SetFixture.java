@@ -96,8 +96,14 @@ final class SetFixture implements JobContext {
         runMaintenance();
     }
 
+    /** Returns the filter load that is due, or else the expiry or merge, or null. */
+    TableJob prepareMaintenance(boolean isComplete) {
+        TableJob load = table.prepareLoad(true);
+        return load != null ? load : table.prepareMerge(isComplete);
+    }
+
     void runMaintenance() {
-        for (TableJob job = table.prepareMerge(true); job != null; job = table.prepareMerge(true)) {
+        for (TableJob job = prepareMaintenance(true); job != null; job = prepareMaintenance(true)) {
             finishJob(job);
         }
         List<String> names = table.getFiles().stream()

@@ -154,7 +154,7 @@ class SetModelTest {
         if (merge != null) {
             fixture.finishJob(merge);
         }
-        merge = fixture.table.prepareMerge(random.nextInt(4) > 0);
+        merge = fixture.prepareMaintenance(random.nextInt(4) > 0);
     }
 
     private void replaceTable() {
