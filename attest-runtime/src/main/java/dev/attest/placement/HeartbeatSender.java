@@ -20,6 +20,7 @@ final class HeartbeatSender {
     private @Nullable WorkerReport sentReport;
     private long sentMs;
     private long detailsSentMs;
+    private long changeMs;
     private boolean isHeartbeatRequested;
     private boolean areDetailsRequested = true;
 
@@ -61,7 +62,11 @@ final class HeartbeatSender {
             return sentMs + minIntervalMs - nowMs;
         }
         WorkerReport report = context.report().get();
-        areDetailsRequested |= pendingAppend.isCompletedExceptionally() || hasChanged(report);
+        if (hasChanged(report)) {
+            changeMs = nowMs;
+            areDetailsRequested = true;
+        }
+        areDetailsRequested |= pendingAppend.isCompletedExceptionally();
         if (hasExited || (!isHeartbeatRequested && !areDetailsRequested && nowMs - sentMs < intervalMs)) {
             return Math.max(MIN_INTERVAL_MS, sentMs + intervalMs - nowMs);
         }
@@ -76,7 +81,9 @@ final class HeartbeatSender {
 
     private void send(long nowMs, WorkerReport report, long stalledMs) {
         Heartbeat.Details details = null;
+        // The input lag after a change of phase paces further handovers.
         if (areDetailsRequested
+                || nowMs - changeMs < DETAILS_INTERVAL_MS
                 || nowMs - detailsSentMs >= DETAILS_INTERVAL_MS
                 || report.copies().stream().anyMatch(HeartbeatSender::isRestoring)) {
             WorkerSettings settings = context.settings();

@@ -80,6 +80,7 @@ final class Draft {
             WorkerId replaced = move.replacedStandby();
             if (replaced == null || workers.containsKey(replaced)) {
                 task.startMove(target, replaced == null ? null : getWorker(replaced));
+                task.deferralCount = move.deferralCount();
             }
         }
     }
@@ -163,7 +164,7 @@ final class Draft {
                 DraftWorker replaced = task.replacedStandby;
                 moves.put(
                         task.partition,
-                        new Move(task.target.member.id(), replaced == null ? null : replaced.member.id()));
+                        new Move(task.target.member.id(), replaced == null ? null : replaced.member.id(), task.deferralCount));
             }
         }
         ownerChanges.addAll(otherChanges);

@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One task's placement in a {@link Draft}. Only its methods change its fields. */
+/** One task's placement in a {@link Draft}. Only its methods change its workers. */
 final class DraftTask {
     /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
     static final long MAX_CAUGHT_UP_LAG = 200;
@@ -33,6 +33,9 @@ final class DraftTask {
 
     @Nullable
     DraftWorker replacedStandby;
+
+    /** See {@link Move#deferralCount}. */
+    int deferralCount;
 
     private long restoreBytes = MIN_RESTORE_BYTES;
 

@@ -12,20 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Gives each task to the copy that can run it soonest, and completes planned moves. */
 final class OwnerSelector {
 
-    /**
-     * Optional moves complete only while fewer tasks are in a handover than this, or than half the workers. So a slow log
-     * slows them down.
-     */
-    private static final int MIN_HANDOVER_LIMIT = 32;
-
     private OwnerSelector() {}
 
     static void selectOwners(Draft draft) {
         boolean hasPendingMember = draft.hasMember(Member.Status.PENDING);
         List<DraftTask> uncopiedTasks = new ArrayList<>();
-        int handoverLimit = Math.max(MIN_HANDOVER_LIMIT, draft.candidates.size() / 2);
-        long handoverCount =
-                draft.tasks.stream().filter(OwnerSelector::isInHandover).count();
+        HandoverPacer pacer = new HandoverPacer();
         for (DraftTask task : draft.tasks) {
             DraftWorker owner = task.owner;
             if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
@@ -35,11 +27,11 @@ final class OwnerSelector {
             } else if (owner.getStatus() == Member.Status.LEAVING) {
                 handOver(draft, task, owner);
             } else if (owner.getStatus() != Member.Status.PENDING) {
-                completeMove(task, owner, handoverCount < handoverLimit);
-                handoverCount += task.owner == owner ? 0 : 1;
+                completeMove(task, owner, pacer);
             }
         }
         RebuildAssigner.assignOwners(draft, uncopiedTasks);
+        pacer.completeMoves(draft);
         for (DraftTask task : draft.tasks) {
             DraftWorker owner = task.owner;
             // A worker cannot exit while it is an owner, even of a task that nobody else can run.
@@ -108,16 +100,7 @@ final class OwnerSelector {
         }
     }
 
-    private static boolean isInHandover(DraftTask task) {
-        DraftWorker owner = task.owner;
-        return owner != null
-                && owner.canRun(task)
-                && !owner.hasPhase(task, PhaseName.RUNNING)
-                && !owner.hasPhase(task, PhaseName.HALTED)
-                && !isRestoring(task);
-    }
-
-    private static void completeMove(DraftTask task, DraftWorker owner, boolean mayHandOver) {
+    private static void completeMove(DraftTask task, DraftWorker owner, HandoverPacer pacer) {
         DraftWorker target = task.target;
         DraftWorker replaced = task.replacedStandby;
         if (target != null && (owner.hasPhase(task, PhaseName.HALTED) || target.hasPhase(task, PhaseName.HALTED))) {
@@ -125,7 +108,9 @@ final class OwnerSelector {
         } else if (target != null && target.isCaughtUp(task) && replaced != null) {
             task.endMove();
             task.removeStandby(replaced);
-        } else if (target != null && target.isCaughtUp(task) && mayHandOver) {
+        } else if (target != null && target.isCaughtUp(task) && !isRestoring(task)) {
+            pacer.addTask(task);
+        } else if (target != null && target.isCaughtUp(task)) {
             task.setOwner(target);
         } else if (isRestoring(task)) {
             raceOwner(task, owner);

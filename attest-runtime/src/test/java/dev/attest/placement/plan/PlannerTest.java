@@ -173,6 +173,39 @@ class PlannerTest {
     }
 
     @Test
+    void handsTasksToNewWorkerInGrowingBatches() {
+        ModelCluster cluster = startCluster(40, 1, 1, 1);
+        Worker added = cluster.addWorkers(1).get(0);
+        int runningCount = 0;
+        for (int round = 0; round < 100; round++) {
+            cluster.applyPlan();
+            assertThat(cluster.listTasks(added).size() - runningCount)
+                    .isLessThanOrEqualTo(Math.max(1, 2 * runningCount));
+            cluster.advanceWorkers();
+            runningCount = (int) added.copies.keySet().stream()
+                    .filter(partition -> ModelCluster.isRunning(added, partition))
+                    .count();
+        }
+        assertThat(runningCount).isBetween(17, 20);
+    }
+
+    @Test
+    void defersHandoversToWorkerThatIsBehindButNotForEver() {
+        ModelCluster cluster = startCluster(8, 1, 1, 1);
+        Worker added = cluster.addWorkers(1).get(0);
+        int deferredCount = 0;
+        for (int round = 0; round < 200 && cluster.listTasks(added).size() < 2; round++) {
+            cluster.advanceWorkers();
+            added.copies.replaceAll((partition, copy) -> copy.phase() != PhaseName.RUNNING
+                    ? copy
+                    : new CopyReport(partition, copy.phase(), copy.changelogOffset(), 0, 5_000, null, false, 0, 0));
+            deferredCount += cluster.listTasks(added).size();
+            cluster.applyPlan();
+        }
+        assertThat(deferredCount).isBetween(HandoverPacer.MAX_DEFERRAL_COUNT, HandoverPacer.MAX_DEFERRAL_COUNT + 10);
+    }
+
+    @Test
     void scalesOutWithFewMoves() {
         ModelCluster cluster = startCluster(512, 32, 6, 1);
 
