@@ -71,14 +71,17 @@ final class ActiveTask implements Participant {
         return execution;
     }
 
-    /** Processes one slice of input, unless memory is short. Returns false if the store held it back. */
+    /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
         if (!Backpressure.admitWrite(store, host)) {
             return false;
         }
         if (!host.getCommitter().isFull() && execution.processInput()) {
-            host.recordProcessing();
+            int sliceCount = host.recordProcessing(execution.getInputLag());
+            while (sliceCount > 0 && execution.processInput()) {
+                sliceCount--;
+            }
         }
         enlistStagedWork();
         if (!hasCaughtUp && isEnlisted && execution.getInputLag() == 0) {

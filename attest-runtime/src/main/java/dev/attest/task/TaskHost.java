@@ -23,8 +23,11 @@ public interface TaskHost extends Scheduling {
 
     void chargeRestoreBudget(long byteCount);
 
-    /** Notes that a task has processed input and can have more, and schedules the next step. */
-    void recordProcessing();
+    /**
+     * Notes that a task has processed a slice of input and has {@code inputLag} left, and schedules the next step.
+     * Returns the number of further slices that it may process in this one.
+     */
+    int recordProcessing(long inputLag);
 
     /** Returns whether the worker is closing its copies. */
     boolean isClosing();

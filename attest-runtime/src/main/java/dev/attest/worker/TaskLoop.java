@@ -35,6 +35,7 @@ final class TaskLoop extends Loop implements TaskHost {
     private final Queue<TaskSlot> arrivals = new ConcurrentLinkedQueue<>();
     private final List<TaskSlot> slots = new ArrayList<>();
     private final RestoreBudget restoreBudget = new RestoreBudget();
+    private final SliceShares sliceShares = new SliceShares();
     private Map<TopicPartition, Long> publishedOffsets = Map.of();
     private volatile long stalledSinceMs = Long.MAX_VALUE;
     private long nextPublishMs = Long.MIN_VALUE;
@@ -90,6 +91,7 @@ final class TaskLoop extends Loop implements TaskHost {
     /** Starts with another task each time, so that none is always last for the shared budgets. */
     private void stepTasks() {
         restoreBudget.startStep(hasRunningTask(), updateTime());
+        sliceShares.startStep();
         int slotCount = slots.size();
         int nextFirstIndex = -1;
         for (int count = 0; count < slotCount; count++) {
@@ -189,9 +191,10 @@ final class TaskLoop extends Loop implements TaskHost {
     }
 
     @Override
-    public void recordProcessing() {
+    public int recordProcessing(long inputLag) {
         restoreBudget.recordProcessing();
         scheduleStep(0);
+        return sliceShares.countExtraSlices(inputLag);
     }
 
     @Override

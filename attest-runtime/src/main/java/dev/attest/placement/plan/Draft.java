@@ -164,7 +164,10 @@ final class Draft {
                 DraftWorker replaced = task.replacedStandby;
                 moves.put(
                         task.partition,
-                        new Move(task.target.member.id(), replaced == null ? null : replaced.member.id(), task.deferralCount));
+                        new Move(
+                                task.target.member.id(),
+                                replaced == null ? null : replaced.member.id(),
+                                task.deferralCount));
             }
         }
         ownerChanges.addAll(otherChanges);
