@@ -109,7 +109,8 @@ final class LeaderGrouper {
             }
             List<@Nullable LeaderGroup> returnedGroups = new ArrayList<>(partner.taskCountsByGroup.keySet());
             returnedGroups.remove(group);
-            if (hasOutliers) {
+            // Between workers of unequal size, a move without a counterpart can undo one of the balancer's.
+            if (hasOutliers && partner.member.threadCount() == worker.member.threadCount()) {
                 returnedGroups.add(null);
             }
             for (LeaderGroup returned : returnedGroups) {
