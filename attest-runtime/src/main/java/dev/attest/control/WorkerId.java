@@ -9,6 +9,17 @@ import java.util.UUID;
  * @param processId random for each start
  */
 public record WorkerId(UUID directoryId, UUID processId) {
+    // The generated methods call method handles, which are slow to link and to interpret on the failover path.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof WorkerId id && processId.equals(id.processId) && directoryId.equals(id.directoryId);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * directoryId.hashCode() + processId.hashCode();
+    }
+
     @Override
     public String toString() {
         return directoryId.toString().substring(0, 8) + "/"

@@ -34,6 +34,8 @@ final class Coordinator {
     /** The time that a live worker has to release a task, in progress timeouts. A hung worker is evicted sooner. */
     private static final int RELEASE_TIMEOUT_FACTOR = 2;
 
+    private static final int WARM_UP_GROWTH = 8;
+
     private record Ownership(@Nullable WorkerId owner, List<Logged<ControlRecord.Claim>> claims) {}
 
     private final PlacementContext context;
@@ -49,6 +51,8 @@ final class Coordinator {
     private final long timeoutMs;
     private Map<Integer, Move> moves = Map.of();
 
+    private int warmUpTaskCount = 1;
+    private long nextWarmUpMs = Long.MIN_VALUE;
     private int planCount;
     private long plannedChangeCount = -1;
     private long nextPlanMs = Long.MIN_VALUE / 2;
@@ -106,6 +110,34 @@ final class Coordinator {
         return nextPlanMs - nowMs;
     }
 
+    /**
+     * Lets a deputy plan the failover of a worker and discard the result, because the first plan of a JVM takes ten
+     * times as long as later ones. The input grows from call to call, so that none delays a heartbeat for long.
+     */
+    void warmUpIfDue(long nowMs) {
+        if (warmUpTaskCount >= WARM_UP_GROWTH * context.taskCount()
+                || nowMs < nextWarmUpMs
+                || detector.getObservedMs() < LoadTracker.WARM_UP_MS) {
+            return;
+        }
+        Set<Peer> namedPeers = new LinkedHashSet<>();
+        List<TaskState> tasks = createTasks(Math.min(warmUpTaskCount, context.taskCount()), namedPeers, nowMs);
+        List<Member> members = createMembers(namedPeers, nowMs).stream()
+                .map(member -> tasks.get(0).control().isOwner(member.id())
+                        ? createDeadMember(member.id(), Member.Status.ABSENT, member.zone())
+                        : member)
+                .toList();
+        var unused = Planner.computePlan(new ClusterState(
+                members,
+                tasks,
+                context.settings().standbyCount(),
+                ClusterState.Start.COMPLETE,
+                ClusterState.Scope.REPAIR,
+                0));
+        warmUpTaskCount *= WARM_UP_GROWTH;
+        nextWarmUpMs = nowMs + BALANCE_INTERVAL_MS;
+    }
+
     private long countChanges() {
         return detector.getChangeCount() + context.control().getPosition();
     }
@@ -113,20 +145,14 @@ final class Coordinator {
     private ClusterState createState(boolean isBalanceDue, long nowMs) {
         leaders.refresh(nowMs);
         Set<Peer> namedPeers = new LinkedHashSet<>();
-        List<TaskState> tasks = new ArrayList<>();
-        for (int partition = 0; partition < context.taskCount(); partition++) {
-            tasks.add(createTask(partition, namedPeers, nowMs));
-        }
+        List<TaskState> tasks = createTasks(context.taskCount(), namedPeers, nowMs);
         List<Peer> livePeers = detector.listLivePeers();
         long recentMs = nowMs - context.settings().progressTimeoutMs();
         boolean hasBrokerFailed = leaders.hasLeaderlessPartition() || leaders.getLastChangeMs() > recentMs;
         // A worker that began to read heartbeats during an outage does not know of it, but hears of its stalls.
         boolean mayFollowOutage = detector.getLastOutageMs() > recentMs || detector.getObservedMs() < nowMs - recentMs;
         stalls.update(livePeers, hasBrokerFailed || mayFollowOutage, nowMs);
-        List<Member> members = detector.getPeers().stream()
-                .filter(peer -> !peer.isDead || namedPeers.contains(peer))
-                .map(peer -> createMember(peer, nowMs))
-                .toList();
+        List<Member> members = createMembers(namedPeers, nowMs);
         ClusterState.Start start = StartDetector.detectStart(context, detector, namedPeers, livePeers, nowMs);
         ClusterState.Scope scope = isBalanceDue && start == ClusterState.Start.COMPLETE && !hasBrokerFailed
                 ? selectBalanceScope(nowMs)
@@ -139,6 +165,21 @@ final class Coordinator {
             return ClusterState.Scope.RETURN_TASKS;
         }
         return leaders.isStable(nowMs) ? ClusterState.Scope.GROUP_BY_LEADER : ClusterState.Scope.BALANCE_LOAD;
+    }
+
+    private List<Member> createMembers(Set<Peer> namedPeers, long nowMs) {
+        return detector.getPeers().stream()
+                .filter(peer -> !peer.isDead || namedPeers.contains(peer))
+                .map(peer -> createMember(peer, nowMs))
+                .toList();
+    }
+
+    private List<TaskState> createTasks(int taskCount, Set<Peer> namedPeers, long nowMs) {
+        List<TaskState> tasks = new ArrayList<>();
+        for (int partition = 0; partition < taskCount; partition++) {
+            tasks.add(createTask(partition, namedPeers, nowMs));
+        }
+        return tasks;
     }
 
     private TaskState createTask(int partition, Set<Peer> namedPeers, long nowMs) {
@@ -174,8 +215,7 @@ final class Coordinator {
         Heartbeat.Details details = peer.details;
         if (peer.isDead) {
             boolean mayReturn = !peer.isReplaced && nowMs - peer.deathMs < RETURN_TIMEOUT_MS;
-            return new Member(
-                    peer.id, mayReturn ? Member.Status.ABSENT : Member.Status.GONE, peer.getZone(), 1, Map.of());
+            return createDeadMember(peer.id, mayReturn ? Member.Status.ABSENT : Member.Status.GONE, peer.getZone());
         }
         if (details == null) {
             return new Member(peer.id, Member.Status.PENDING, "", 1, Map.of());
@@ -185,5 +225,9 @@ final class Coordinator {
             status = Member.Status.LEAVING;
         }
         return new Member(peer.id, status, details.zone(), details.threadCount(), peer.copies);
+    }
+
+    private static Member createDeadMember(WorkerId id, Member.Status status, String zone) {
+        return new Member(id, status, zone, 1, Map.of());
     }
 }

@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Election {
     private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
-    private static final int DEPUTY_COUNT = 2;
+
+    /** A younger process is busy with its own start. */
+    private static final long MIN_DEPUTY_AGE_MS = 10_000;
 
     /** Spreads the times at which workers start to read heartbeats after the beacon has stopped. */
     private static final long JITTER_PER_WORKER_MS = 20;
@@ -94,6 +96,10 @@ final class Election {
         return leadership.succession().indexOf(context.worker()) == 0;
     }
 
+    boolean isDeputy() {
+        return leadership.succession().indexOf(context.worker()) > 0;
+    }
+
     /** Returns whether this worker may write placements: it has recently read the control topic up to its own beacon. */
     boolean hasLease(long nowMs) {
         return isCoordinator() && nowMs - beaconReadMs < beaconTimeoutMs;
@@ -110,7 +116,7 @@ final class Election {
         }
         selectedMs = nowMs;
         List<Peer> livePeers = detector.listLivePeers();
-        List<WorkerId> succession = selectSuccession(livePeers);
+        List<WorkerId> succession = selectSuccession(livePeers, nowMs);
         boolean needsReports =
                 nowMs - requestSentMs >= beaconIntervalMs && livePeers.stream().anyMatch(peer -> peer.details == null);
         if (needsReports || nowMs - sentMs >= beaconIntervalMs || !succession.equals(leadership.succession())) {
@@ -131,21 +137,50 @@ final class Election {
         long liveCount = predecessors.stream()
                 .filter(worker -> !detector.expectPeer(worker, nowMs).isDead)
                 .count();
+        if (liveCount == 0 && index < 0 && hasRestartedPredecessor(detector)) {
+            liveCount = 1;
+        }
         long silenceMs = nowMs - Math.max(beaconReadMs, detector.getLastOutageMs());
         return liveCount == 0 || silenceMs >= (2 + 2 * liveCount) * beaconTimeoutMs;
     }
 
-    /** Keeps the present deputies, which have the reports, and adds long-lived workers, from other zones if possible. */
-    private List<WorkerId> selectSuccession(List<Peer> livePeers) {
+    /** After a restart of the cluster, only the first directory of the succession that is back takes over at once. */
+    private boolean hasRestartedPredecessor(FailureDetector detector) {
+        List<Peer> livePeers = detector.listLivePeers();
+        for (WorkerId predecessor : leadership.succession()) {
+            if (predecessor.directoryId().equals(context.worker().directoryId())) {
+                return false;
+            }
+            for (Peer peer : livePeers) {
+                if (peer.id.directoryId().equals(predecessor.directoryId())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Selects deputies from other zones if possible. The first is a present one, which has the reports. The second is the
+     * settled worker with the lowest random ID, because the oldest workers often share a machine and fail together.
+     */
+    private List<WorkerId> selectSuccession(List<Peer> livePeers, long nowMs) {
+        List<WorkerId> present = leadership.succession();
+        List<Comparator<Peer>> preferences = List.of(
+                Comparator.<Peer>comparingInt(
+                                peer -> present.contains(peer.id) ? present.indexOf(peer.id) : present.size())
+                        .thenComparingLong(peer -> peer.startMs),
+                Comparator.<Peer>comparingInt(peer ->
+                                nowMs - peer.startMs >= MIN_DEPUTY_AGE_MS ? 0 : present.contains(peer.id) ? 1 : 2)
+                        .thenComparing(peer -> peer.id.processId()));
         List<WorkerId> succession = new ArrayList<>(List.of(context.worker()));
         Set<String> zones = new HashSet<>(List.of(context.settings().zone()));
-        for (int i = 0; i < DEPUTY_COUNT; i++) {
+        for (Comparator<Peer> preference : preferences) {
             livePeers.stream()
                     .filter(peer -> !succession.contains(peer.id))
                     .min(Comparator.comparing(Peer::isLeaving)
                             .thenComparing(peer -> zones.contains(peer.getZone()))
-                            .thenComparing(peer -> !leadership.succession().contains(peer.id))
-                            .thenComparingLong(peer -> peer.startMs))
+                            .thenComparing(preference))
                     .ifPresent(peer -> {
                         succession.add(peer.id);
                         zones.add(peer.getZone());

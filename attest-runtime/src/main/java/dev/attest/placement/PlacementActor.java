@@ -38,6 +38,8 @@ public final class PlacementActor implements Actor, AutoCloseable {
                 election.writeBeaconIfDue(detector, nowMs);
                 if (election.hasLease(nowMs)) {
                     delayMs = Math.min(delayMs, coordinator.planIfDue(nowMs));
+                } else if (election.isDeputy()) {
+                    coordinator.warmUpIfDue(nowMs);
                 }
             }
             return delayMs;

@@ -41,18 +41,25 @@ final class StartDetector {
                     1 + livePeers.size() / WORKERS_PER_TIMEOUT + context.taskCount() / threadCount / TASKS_PER_TIMEOUT;
             return quietMs < quietFactor * timeoutMs ? Start.AWAITING_DISKS : Start.COMPLETE;
         }
+        // One worker that restarts in a running cluster must not delay the failover of another.
+        boolean isRestart = quietMs < timeoutMs
+                && livePeers.stream().allMatch(peer -> nowMs - peer.startMs < MAX_OWNER_WAIT_FACTOR * timeoutMs)
+                && namedPeers.stream().anyMatch(peer -> peer.heartbeat == null);
+        if (isDiskMissing(namedPeers, livePeers.size())) {
+            return isRestart ? Start.AWAITING_OWNERS : Start.AWAITING_DISKS;
+        }
+        if (!isRestart) {
+            return Start.COMPLETE;
+        }
+        return livePeers.stream().anyMatch(peer -> peer.details == null) ? Start.AWAITING_OWNERS : Start.DISKS_RETURNED;
+    }
+
+    private static boolean isDiskMissing(Set<Peer> namedPeers, int liveCount) {
         long directoryCount = namedPeers.stream()
                 .map(peer -> peer.id.directoryId())
                 .distinct()
                 .count();
-        if (directoryCount <= livePeers.size()
-                || namedPeers.stream().noneMatch(peer -> peer.heartbeat == null && !peer.isReplaced)) {
-            return Start.COMPLETE;
-        }
-        // One worker that restarts in a running cluster must not delay the failover of another.
-        long maxOwnerWaitMs = MAX_OWNER_WAIT_FACTOR * timeoutMs;
-        return quietMs < timeoutMs && livePeers.stream().allMatch(peer -> nowMs - peer.startMs < maxOwnerWaitMs)
-                ? Start.AWAITING_OWNERS
-                : Start.AWAITING_DISKS;
+        return directoryCount > liveCount
+                && namedPeers.stream().anyMatch(peer -> peer.heartbeat == null && !peer.isReplaced);
     }
 }

@@ -151,6 +151,26 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void electsOneCoordinatorAndKeepsOwnersWhenAllWorkersRestartTogether(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+        List<ModelWorker> workers = application.listLiveWorkers();
+        workers.forEach(ModelWorker::kill);
+        application.scheduler.runFor(3_000);
+        application.resetCounters();
+
+        for (ModelWorker worker : workers) {
+            application.scheduler.schedule(
+                    application.scheduler.getRandom().nextInt(700), () -> application.startSuccessor(worker));
+        }
+
+        assertThat(application.waitUntilRunning()).isLessThan(1_600);
+        application.scheduler.runFor(20_000);
+        assertThat(application.beaconAuthors).hasSize(1);
+        assertThat(application.ownerChangeCount).isEqualTo(24);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void hungWorkerLosesItsTasksAndGetsNoneBackSoon(int seed) {
         ModelApplication application = ModelApplication.start(seed, 12, 3, 1);
         ModelWorker worker = application.listLiveWorkers().get(seed % 3);

@@ -12,6 +12,8 @@ class ManyWorkersTest {
     @Test
     void startsAndFailsOver() {
         ModelApplication application = new ModelApplication(1, TASK_COUNT, 1);
+        application.cluster.setLeaders(partition -> partition % 12);
+        application.acquisitionMs = Integer.getInteger("attest.placement.acquisitionMs", 0);
         // A tenth of the workers starts early and gets all tasks, which is the worst case for the later ones.
         for (int i = 0; i < WORKER_COUNT / 10; i++) {
             application.startWorker();

@@ -35,6 +35,7 @@ final class ModelApplication {
     final int taskCount;
     final double[] rates;
     final Set<Integer> startedPartitions = new HashSet<>();
+    final Set<WorkerId> beaconAuthors = new HashSet<>();
     final Placement[] placements;
     int ownerChangeCount;
     int placementCount;
@@ -90,6 +91,7 @@ final class ModelApplication {
         } else if (record instanceof ControlRecord.Beacon beacon) {
             WireReader reader = new WireReader("beacon", beacon.payload(), 1);
             succession = reader.readList(reader::readWorker);
+            beaconAuthors.add(succession.get(0));
         }
     }
 
@@ -97,6 +99,7 @@ final class ModelApplication {
         ownerChangeCount = 0;
         placementCount = 0;
         fenceCount = 0;
+        beaconAuthors.clear();
         restoreCount = 0;
         ownerRebuildCount = 0;
     }

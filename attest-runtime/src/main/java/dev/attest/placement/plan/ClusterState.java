@@ -17,6 +17,8 @@ public record ClusterState(
         AWAITING_OWNERS,
         /** More workers may join, so a task waits unless its owner's or a standby's disk is back. */
         AWAITING_DISKS,
+        /** Every disk has just returned. Each task goes to its owner's, even if a standby opened sooner. */
+        DISKS_RETURNED,
         COMPLETE
     }
 

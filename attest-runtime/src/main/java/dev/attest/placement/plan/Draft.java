@@ -119,7 +119,8 @@ final class Draft {
     }
 
     boolean isStarting() {
-        return state.start() != ClusterState.Start.COMPLETE;
+        return state.start() == ClusterState.Start.AWAITING_OWNERS
+                || state.start() == ClusterState.Start.AWAITING_DISKS;
     }
 
     /** Returns the tasks, starting at an index that differs from plan to plan. */

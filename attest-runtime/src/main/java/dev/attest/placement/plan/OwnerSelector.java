@@ -52,14 +52,16 @@ final class OwnerSelector {
             return true;
         }
         DraftWorker successor = previous == null ? null : draft.findSuccessor(previous);
-        DraftWorker best =
-                draft.isStarting() && successor != null && successor.canRun(task) && successor.getOffset(task) >= 0
-                        ? successor
-                        : findBestCopy(task, successor);
+        DraftWorker best = draft.state.start() != ClusterState.Start.COMPLETE
+                        && successor != null
+                        && successor.canRun(task)
+                        && successor.getOffset(task) >= 0
+                ? successor
+                : findBestCopy(task, successor);
         boolean isAcceptable = switch (draft.state.start()) {
             case AWAITING_OWNERS -> best == successor;
             case AWAITING_DISKS -> best == successor || task.standbys.contains(best);
-            case COMPLETE -> true;
+            case DISKS_RETURNED, COMPLETE -> true;
         };
         if (best == null || !isAcceptable) {
             return false;

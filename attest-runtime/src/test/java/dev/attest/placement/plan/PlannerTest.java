@@ -7,6 +7,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.placement.plan.ModelCluster.Worker;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -124,6 +125,28 @@ class PlannerTest {
         }
 
         assertThat(listOwners(cluster, partitions)).containsOnly(restarted.id);
+    }
+
+    @Test
+    void switchesToReturningDiskBeforeItHasCaughtUp() {
+        ModelCluster cluster = startCluster(1, 2, 1, 0);
+        Worker victim = cluster.workers.get(cluster.placements[0].owner());
+        victim.status = Member.Status.ABSENT;
+        cluster.applyPlan();
+        Worker rebuilder = cluster.workers.get(cluster.placements[0].owner());
+        Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
+        Worker restarted = cluster.restartWorker(victim);
+        restarted.copies.put(0, ModelCluster.createCopy(0, PhaseName.RESTORING, 99_000));
+
+        rebuilder.copies.put(0, new CopyReport(0, PhaseName.ACQUIRING, 98_500, 1_500, 0, rebuild, false, 0, 0));
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner())
+                .as("the rebuild is nearly complete")
+                .isEqualTo(rebuilder.id);
+
+        rebuilder.copies.put(0, new CopyReport(0, PhaseName.ACQUIRING, 30_000, 70_000, 0, rebuild, false, 0, 0));
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(restarted.id);
     }
 
     @Test
