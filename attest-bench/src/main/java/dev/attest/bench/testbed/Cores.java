@@ -41,12 +41,8 @@ public record Cores(List<Integer> numbers) {
                 .toList();
     }
 
-    void confineThisProcess() {
-        Host.runCommand(
-                "taskset",
-                "-apc",
-                toString(),
-                Long.toString(ProcessHandle.current().pid()));
+    void confineProcess(ProcessHandle process) {
+        Host.runCommand("taskset", "-apc", toString(), Long.toString(process.pid()));
     }
 
     @Override

@@ -109,15 +109,17 @@ public final class Deployment implements AutoCloseable {
         for (int index = 0; index < workerCount; index++) {
             startWorker(index, testbed.getAllCores(), threadCount, standbyCount, WorkerSpec.Traffic.BACKLOG);
         }
-        if (needsImport) {
-            new IdImport(testbed, job, system.findImporter().orElseThrow())
-                    .importIds(
-                            input.getWorkload(),
-                            getImportedIdCount(),
-                            () -> workers.values().forEach(ChildProcess::requireAlive));
-        }
-        input.extendTo(input.getLiveIdCount());
-        waitForResults(check);
+        testbed.runOnAllCores(() -> {
+            if (needsImport) {
+                new IdImport(testbed, job, system.findImporter().orElseThrow())
+                        .importIds(
+                                input.getWorkload(),
+                                getImportedIdCount(),
+                                () -> workers.values().forEach(ChildProcess::requireAlive));
+            }
+            input.extendTo(input.getLiveIdCount());
+            waitForResults(check);
+        });
         stopWorkers();
         check.checkAndDeleteResults();
     }

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
 
 /** Fills a running attest application through {@code attest load --import}, which needs no input and gives no results. */
 record IdImport(Testbed testbed, Job job, Path launcher) {
@@ -33,12 +35,19 @@ record IdImport(Testbed testbed, Job job, Path launcher) {
         for (int index = 0; index < senderCount; index++) {
             senders.add(startSender(workload, idCount * index / senderCount, idCount * (index + 1) / senderCount));
         }
-        while (senders.stream().anyMatch(ChildProcess::isAlive) || countPendingBatches(topic) > 0) {
+        boolean isSending;
+        long pendingCount;
+        do {
             requireWorkers.run();
             Host.sleep(Duration.ofMillis(500));
-            String signal = countPendingBatches(topic) > MAX_PENDING_BATCH_COUNT ? "STOP" : "CONT";
+            isSending = senders.stream().anyMatch(ChildProcess::isAlive);
+            Map<TopicPartition, Long> applied = listAppliedOffsets(topic);
+            topic.deleteRecordsBefore(applied);
+            pendingCount = topic.sumEndOffsets()
+                    - applied.values().stream().mapToLong(Long::longValue).sum();
+            String signal = pendingCount > MAX_PENDING_BATCH_COUNT ? "STOP" : "CONT";
             senders.stream().filter(ChildProcess::isAlive).forEach(sender -> Host.sendSignal(sender, signal));
-        }
+        } while (isSending || pendingCount > 0);
         senders.stream()
                 .filter(sender -> sender.waitForExit(Duration.ofSeconds(1)) != 0)
                 .forEach(ChildProcess::requireAlive);
@@ -63,18 +72,14 @@ record IdImport(Testbed testbed, Job job, Path launcher) {
                         Map.of("JAVA_OPTS", "-Xmx512m -XX:+UseSerialGC"));
     }
 
-    private long countPendingBatches(Topic topic) {
-        long endCount = topic.sumEndOffsets();
-        return endCount
-                - ClusterAdmin.getResult(testbed.getCluster()
-                                .getAdmin()
-                                .listConsumerGroupOffsets(job.applicationId())
-                                .partitionsToOffsetAndMetadata())
-                        .entrySet()
-                        .stream()
-                        .filter(entry ->
-                                entry.getKey().topic().equals(topic.name()) && Objects.nonNull(entry.getValue()))
-                        .mapToLong(entry -> entry.getValue().offset())
-                        .sum();
+    private Map<TopicPartition, Long> listAppliedOffsets(Topic topic) {
+        Admin admin = testbed.getCluster().getAdmin();
+        return ClusterAdmin.getResult(
+                        admin.listConsumerGroupOffsets(job.applicationId()).partitionsToOffsetAndMetadata())
+                .entrySet()
+                .stream()
+                .filter(entry -> entry.getKey().topic().equals(topic.name()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().offset()));
     }
 }

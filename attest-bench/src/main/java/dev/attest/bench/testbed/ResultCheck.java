@@ -22,7 +22,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class ResultCheck implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
-    private static final int READER_COUNT = 6;
+    private static final int MAX_READER_COUNT = 6;
 
     private final Topic output;
     private final Path offsetsFile;
@@ -39,7 +39,8 @@ public final class ResultCheck implements AutoCloseable {
         checker = Checker.start(new CheckSettings(job.bootstrapServers(), job.inputTopic(), output.name())
                 .setWindow(Job.WINDOW)
                 .setPreloadedIds(isImported)
-                .setReaderCount(READER_COUNT)
+                // Each reader has two threads, and its fetches take CPU time from the brokers.
+                .setReaderCount(Math.min(MAX_READER_COUNT, (Runtime.getRuntime().availableProcessors() + 1) / 2))
                 .setFirstOffsets(firstOffsets));
     }
 

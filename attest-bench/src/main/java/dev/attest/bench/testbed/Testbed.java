@@ -5,6 +5,7 @@ import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 
@@ -20,6 +21,7 @@ public final class Testbed implements AutoCloseable {
     private final boolean isTemporary;
     private final Cores allCores = Cores.readAllowed();
     private final Cores workerCores;
+    private final Cores otherCores;
     private final LocalCluster cluster;
 
     public Testbed(TestbedOptions options, int brokerCount, int workerCoreCount) throws IOException {
@@ -35,8 +37,8 @@ public final class Testbed implements AutoCloseable {
                         options.directory == null ? Files.createTempDirectory("attest-bench") : options.directory)
                 .toAbsolutePath();
         workerCores = allCores.select(0, Math.min(workerCoreCount, Math.max(1, allCores.size() * 2 / 3)));
-        Cores otherCores = allCores.select(workerCores.size(), Math.max(1, allCores.size() - workerCores.size()));
-        otherCores.confineThisProcess();
+        otherCores = allCores.select(workerCores.size(), Math.max(1, allCores.size() - workerCores.size()));
+        otherCores.confineProcess(ProcessHandle.current());
         System.err.println("workers on cores " + workerCores + "; brokers and clients on " + otherCores + "; logs in "
                 + directory);
         BrokerOptions brokers = BrokerOptions.createDefault()
@@ -69,6 +71,21 @@ public final class Testbed implements AutoCloseable {
         return allCores;
     }
 
+    /** Runs work that is not measured, while this process and the brokers may also use the workers' cores. */
+    public void runOnAllCores(Runnable work) {
+        confineBrokersAndClients(allCores);
+        try {
+            work.run();
+        } finally {
+            confineBrokersAndClients(otherCores);
+        }
+    }
+
+    private void confineBrokersAndClients(Cores cores) {
+        cores.confineProcess(ProcessHandle.current());
+        cluster.getBrokers().forEach(broker -> cores.confineProcess(broker.getHandle()));
+    }
+
     /** Returns the directory for files that belong to this cluster's topics. */
     Path getDirectory() {
         return directory.resolve("jobs-" + cluster.getBrokers().size());
@@ -76,8 +93,12 @@ public final class Testbed implements AutoCloseable {
 
     @Override
     public void close() {
+        if (!isTemporary) {
+            // The brokers remove the segments of deleted records within their retention check interval.
+            Host.sleep(Duration.ofSeconds(7));
+        }
         cluster.close();
-        allCores.confineThisProcess();
+        allCores.confineProcess(ProcessHandle.current());
         if (isTemporary) {
             Host.deleteDirectory(directory);
         }

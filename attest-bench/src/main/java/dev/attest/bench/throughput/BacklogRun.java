@@ -5,6 +5,7 @@ import dev.attest.bench.system.WorkerSpec;
 import dev.attest.bench.testbed.Cores;
 import dev.attest.bench.testbed.Deployment;
 import dev.attest.bench.testbed.Host;
+import dev.attest.bench.testbed.Testbed;
 import dev.attest.bench.testbed.Topic;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -16,7 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
 
 /** Starts one worker on filled state and a backlog, and measures it once it is warm. */
-record BacklogRun(ThroughputScenario scenario, ThroughputOptions options, Deployment deployment, Cores cores) {
+record BacklogRun(
+        Testbed testbed, ThroughputScenario scenario, ThroughputOptions options, Deployment deployment, Cores cores) {
     private static final double WARM_UP_SHARE = 0.45;
     /** Near the end of a backlog, only the busiest partitions have input left. */
     private static final double USABLE_SHARE = 0.9;
@@ -26,7 +28,7 @@ record BacklogRun(ThroughputScenario scenario, ThroughputOptions options, Deploy
     void run(Report report) {
         long startCount = deployment.getOutput().sumEndOffsets();
         long backlogCount = (long) (options.backlogCount * Math.sqrt(scenario.coreCount()));
-        deployment.getInput().extendTo(startCount + backlogCount);
+        testbed.runOnAllCores(() -> deployment.getInput().extendTo(startCount + backlogCount));
         ChildProcess worker = deployment.startWorker(0, cores, scenario.coreCount(), 0, WorkerSpec.Traffic.BACKLOG);
         AtomicBoolean isEvicting = new AtomicBoolean(scenario.mode() == ThroughputScenario.Mode.UNCACHED);
         CompletableFuture<Void> evictor = CompletableFuture.runAsync(() -> {

@@ -86,11 +86,12 @@ public final class ThroughputCommand implements Callable<Integer> {
             return;
         }
         for (int run = 0; run < options.runCount; run++) {
-            deployments.forEach(deployment -> new BacklogRun(scenario, options, deployment, cores).run(report));
+            deployments.forEach(
+                    deployment -> new BacklogRun(testbed, scenario, options, deployment, cores).run(report));
         }
         for (Deployment deployment : options.isCheckDeferred ? List.<Deployment>of() : deployments) {
             try (ResultCheck check = deployment.startCheck()) {
-                check.checkAndDeleteResults();
+                testbed.runOnAllCores(check::checkAndDeleteResults);
             }
         }
     }

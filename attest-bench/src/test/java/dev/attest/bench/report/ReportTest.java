@@ -3,8 +3,12 @@ package dev.attest.bench.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.harness.check.WaitRecorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReportTest {
     @Test
@@ -18,6 +22,19 @@ class ReportTest {
                 | kill | stall, s | 2.50 (1.00 to 9.00, n=4) | not measured |
                 | backlog | events/s | not measured | 41,235 |
                 """);
+    }
+
+    @Test
+    void keepsTheSeriesOfOtherSystemsInThePlot(@TempDir Path directory) throws IOException {
+        for (String system : List.of("streams", "attest", "attest")) {
+            WaitPlot plot = new WaitPlot("kill");
+            plot.readSeries(directory, "kill");
+            plot.addSeries(system, List.of(new WaitRecorder.Summary(0, 1, 5, 5, 2_000)), 0);
+            plot.writeFiles(directory, "kill");
+        }
+        assertThat(Files.readAllLines(directory.resolve("kill.csv")))
+                .containsExactly(
+                        "system,seconds_after_fault,longest_wait_seconds", "attest,0.000,2.000", "streams,0.000,2.000");
     }
 
     @Test
