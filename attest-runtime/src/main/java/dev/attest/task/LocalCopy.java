@@ -125,6 +125,7 @@ final class LocalCopy {
         LOGGER.warn("Task {}: deleting the local state: {}", partition, reason);
         context.listener().onWipe(partition, reason);
         open().wipe();
+        setDiskBytes(0);
         damage = null;
         rebuildReason = reason;
     }
@@ -151,8 +152,13 @@ final class LocalCopy {
             for (Truncator truncator : truncators) {
                 truncator.observeCheckpoint(store.getDurableCommit(), nowMs);
             }
-            diskBytes = store.getDiskBytes();
+            setDiskBytes(store.getDiskBytes());
         }
+    }
+
+    private void setDiskBytes(long bytes) {
+        context.diskSpace().addStateBytes(bytes - diskBytes);
+        diskBytes = bytes;
     }
 
     /** Returns whether every applied commit is durable, and asks for a checkpoint if not. */

@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a copy that is not placed here. They stay open briefly, in case the task returns, and are deleted much
- * later, once another worker has committed past them and the log can rebuild it.
+ * later, or when the disk runs low, once another worker has committed past them and the log can rebuild it.
  */
 final class Retention implements AutoCloseable {
     private static final long OPEN_MS = 5_000;
     private static final long MIN_RETENTION_MS = 600_000;
+
+    /** Long enough for the tasks of a restarted worker to return. */
+    private static final long LOW_DISK_RETENTION_MS = 30_000;
 
     private final LocalCopy copy;
     private final TaskContext context;
@@ -49,14 +52,19 @@ final class Retention implements AutoCloseable {
             copy.close();
         }
         boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
-        if (ageMs >= retentionMs && isHeldElsewhere && !isDeleted && !copy.isForeign()) {
-            deleteIfRebuildable(changelog, host);
+        if (isHeldElsewhere && !isDeleted && !copy.isForeign() && (search != null || isDeletionDue(ageMs))) {
+            deleteIfRebuildable(changelog, ageMs >= retentionMs, host);
         } else {
             close();
         }
     }
 
-    private void deleteIfRebuildable(Supplier<Changelog> changelog, TaskHost host) {
+    private boolean isDeletionDue(long ageMs) {
+        return ageMs >= retentionMs
+                || (ageMs >= LOW_DISK_RETENTION_MS && context.diskSpace().tryAcquireDeletion());
+    }
+
+    private void deleteIfRebuildable(Supplier<Changelog> changelog, boolean isExpired, TaskHost host) {
         if (search == null) {
             search = new RebuildStartSearch(changelog.get(), 0);
         }
@@ -66,7 +74,10 @@ final class Retention implements AutoCloseable {
             }
             sinceMs = host.getNowMs();
             if (isSuperseded(search.getLastCommit())) {
-                copy.wipe("the task has not been placed on this worker for " + retentionMs / 60_000 + " minutes");
+                copy.wipe("the task has not been placed on this worker"
+                        + (isExpired
+                                ? " for " + retentionMs / 60_000 + " minutes"
+                                : " recently, and disk space is low"));
                 isDeleted = true;
             }
             copy.close();

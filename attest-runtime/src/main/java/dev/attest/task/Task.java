@@ -195,7 +195,9 @@ public final class Task {
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
         Follower follower = following.follower();
         long previousAppliedCount = follower.getAppliedCount();
-        follower.advance();
+        if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
+            follower.advance();
+        }
         if (isOwner && context.ownership().mayFenceClaimsBefore(control, Long.MAX_VALUE)) {
             reporter.markWaiting(host.getNowMs());
             Session session = host.getCommitter().getReadySession();

@@ -14,6 +14,7 @@ public record TaskContext(
         Program program,
         Log log,
         StateDirectory directory,
+        DiskSpace diskSpace,
         OwnershipContext ownership,
         LogMonitor monitor,
         Clock clock,

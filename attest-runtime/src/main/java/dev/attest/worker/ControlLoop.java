@@ -15,6 +15,7 @@ import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.CopyReport;
+import dev.attest.task.DiskSpace;
 import dev.attest.task.TaskContext;
 import dev.attest.task.TaskReporter;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ final class ControlLoop extends Loop {
                 program,
                 log,
                 environment.directory(),
+                new DiskSpace(environment.directory(), environment.clock()),
                 ownership,
                 monitor,
                 environment.clock(),

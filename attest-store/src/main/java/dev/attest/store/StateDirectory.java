@@ -17,6 +17,9 @@ public interface StateDirectory extends AutoCloseable {
     /** Returns a number that grows while checkpoints complete, and stops growing if one of them hangs. */
     long getCheckpointProgress();
 
+    /** Returns the bytes that can still be written to the directory's file system. */
+    long getFreeBytes();
+
     @Override
     void close();
 }

@@ -71,6 +71,11 @@ public final class LockedStateDirectory implements StateDirectory {
     }
 
     @Override
+    public long getFreeBytes() {
+        return shared.fileSystem().getFreeBytes(path);
+    }
+
+    @Override
     public List<Integer> listPartitions() {
         return TaskDirectory.listPartitions(shared.fileSystem(), path);
     }

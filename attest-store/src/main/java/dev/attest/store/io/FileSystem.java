@@ -32,6 +32,9 @@ public interface FileSystem {
     /** Makes the creations, renames and deletions in {@code directory} durable. */
     void syncDirectory(Path directory) throws IOException;
 
+    /** Returns the bytes that can still be written below {@code directory}, or 0 if it cannot be examined. */
+    long getFreeBytes(Path directory);
+
     /** Locks {@code lockFile} until the result is closed or the process ends. Returns null if it is already locked. */
     @Nullable
     Closeable tryLock(Path lockFile) throws IOException;

@@ -70,6 +70,11 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     @Override
+    public long getFreeBytes(Path directory) {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
     public void delete(Path path) throws IOException {
         Files.deleteIfExists(path);
     }

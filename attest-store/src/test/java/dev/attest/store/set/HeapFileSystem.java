@@ -82,6 +82,11 @@ final class HeapFileSystem implements FileSystem {
     }
 
     @Override
+    public long getFreeBytes(Path directory) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Closeable tryLock(Path lockFile) {
         throw new UnsupportedOperationException();
     }

@@ -123,6 +123,13 @@ public final class SimulatedFileSystem implements FileSystem {
     }
 
     @Override
+    public long getFreeBytes(Path directory) {
+        synchronized (disk) {
+            return disk.getFreeBytes();
+        }
+    }
+
+    @Override
     public void rename(Path source, Path target) throws IOException {
         synchronized (disk) {
             if (!Objects.equals(source.getParent(), target.getParent())) {
