@@ -8,12 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One committed record of a topic. A null key or value in Kafka is null here, and is not passed to the Serde. */
 public final class InputRecord<K, V> {
-    private final ConsumerRecord<byte[], byte[]> source;
+    private final String topic;
+    private final int partition;
+    private final long offset;
+    private final long timestampMs;
+    private final Headers headers;
     private final @Nullable K key;
     private final @Nullable V value;
 
-    private InputRecord(ConsumerRecord<byte[], byte[]> source, @Nullable K key, @Nullable V value) {
-        this.source = source;
+    /** Creates a record from a key and a value that are already deserialized. */
+    public InputRecord(
+            String topic, int partition, long offset, long timestampMs, Headers headers, @Nullable K key, @Nullable V value) {
+        this.topic = topic;
+        this.partition = partition;
+        this.offset = offset;
+        this.timestampMs = timestampMs;
+        this.headers = headers;
         this.key = key;
         this.value = value;
     }
@@ -22,7 +32,7 @@ public final class InputRecord<K, V> {
     public static <K, V> InputRecord<K, V> deserialize(
             ConsumerRecord<byte[], byte[]> source, Deserializer<K> keys, Deserializer<V> values) {
         return new InputRecord<>(
-                source,
+                source.topic(), source.partition(), source.offset(), source.timestamp(), source.headers(),
                 source.key() == null ? null : keys.deserialize(source.topic(), source.headers(), source.key()),
                 source.value() == null ? null : values.deserialize(source.topic(), source.headers(), source.value()));
     }
@@ -57,26 +67,26 @@ public final class InputRecord<K, V> {
 
     /** Returns the Kafka timestamp, which is the event time. */
     public long getTimestampMs() {
-        return source.timestamp();
+        return timestampMs;
     }
 
     /** Returns the headers. Changes to them reach the record's later outputs. */
     public Headers getHeaders() {
-        return source.headers();
+        return headers;
     }
 
     /** Returns the topic's name in Kafka. */
     public String getTopic() {
-        return source.topic();
+        return topic;
     }
 
     /** Returns the partition number, which is also the task's. */
     public int getPartition() {
-        return source.partition();
+        return partition;
     }
 
     /** Returns the offset in the partition. */
     public long getOffset() {
-        return source.offset();
+        return offset;
     }
 }

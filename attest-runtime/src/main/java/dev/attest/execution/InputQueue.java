@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.log.FetchedRecords;
 import dev.attest.log.Cursor;
 import dev.attest.log.LogReader;
 import dev.attest.program.ExecutionContext;
@@ -13,7 +14,7 @@ final class InputQueue implements AutoCloseable {
     private static final int NO_EPOCH = -1;
 
     private final Cursor cursor;
-    private List<ConsumerRecord<byte[], byte[]>> records = List.of();
+    private FetchedRecords records = FetchedRecords.EMPTY;
     private int index;
     /** The position before {@link #records}; {@link LogReader#EARLIEST} until the first batch of a new input. */
     private InputPosition batchStart;
@@ -37,21 +38,26 @@ final class InputQueue implements AutoCloseable {
             batchStart = batchEnd;
             index = 0;
             if (batch == null) {
-                records = List.of();
+                records = FetchedRecords.EMPTY;
                 return false;
             }
-            records = List.copyOf(batch.records());
+            records = batch.records();
             batchEnd = batch.next();
         }
         return true;
     }
 
-    int size() {
-        return records.size() - index;
+    /** Returns the batch whose records from {@link #getFirstIndex} on are the queue. */
+    FetchedRecords getRecords() {
+        return records;
     }
 
-    ConsumerRecord<byte[], byte[]> peek(int distance) {
-        return records.get(index + distance);
+    int getFirstIndex() {
+        return index;
+    }
+
+    long getFirstTimestampMs() {
+        return records.getTimestamp(index);
     }
 
     void removeFirst() {
@@ -65,8 +71,7 @@ final class InputQueue implements AutoCloseable {
         if (index == 0) {
             return batchStart;
         }
-        ConsumerRecord<byte[], byte[]> last = records.get(index - 1);
-        return new InputPosition(last.offset() + 1, last.leaderEpoch().orElse(NO_EPOCH));
+        return new InputPosition(records.getOffset(index - 1) + 1, records.getLeaderEpoch(index - 1));
     }
 
     void markPosition() {
@@ -78,7 +83,7 @@ final class InputQueue implements AutoCloseable {
     }
 
     long getLag() {
-        long offset = size() > 0 ? peek(0).offset() : batchEnd.offset();
+        long offset = index < records.size() ? records.getOffset(index) : batchEnd.offset();
         return Math.max(0, cursor.getEndOffset() - Math.max(0, offset));
     }
 

@@ -1,5 +1,7 @@
 package dev.attest.execution;
 
+import dev.attest.log.FetchedRecords;
+import org.apache.kafka.common.header.Headers;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
@@ -17,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class InputRunner<K, V> {
     private static final int MAX_GROUP_RECORDS = 512;
     private static final int MAX_GROUP_BYTES = 128 * 1024;
-    private static final int RELOAD_RECORDS = 32;
 
     private final Application.InputBinding<K, V> binding;
     private final String topic;
@@ -28,9 +29,6 @@ final class InputRunner<K, V> {
     private final ArrayDeque<Object> prepared = new ArrayDeque<>();
 
     private @Nullable Processor<K, V> processor;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
-    private long loadedSum;
 
     InputRunner(
             Application.InputBinding<K, V> binding,
@@ -66,14 +64,11 @@ final class InputRunner<K, V> {
         Processor<K, V> current = getProcessor();
         if (prepared.isEmpty()) {
             prepareGroup(current);
-        } else if (prepared.size() % RELOAD_RECORDS == 0) {
-            reloadRecords();
         }
-        ConsumerRecord<byte[], byte[]> source = queue.peek(0);
         Object outcome = prepared.removeFirst();
-        Throwable failure = outcome instanceof Throwable cause ? cause : callProcessor(current, source, outcome);
+        Throwable failure = outcome instanceof InputRecord<?, ?> record ? callProcessor(current, record) : (Throwable) outcome;
         if (failure != null) {
-            rejectRecord(source, failure);
+            rejectRecord(queue.getRecords().get(queue.getFirstIndex()), failure);
         }
         scope.getTransaction().commit();
         queue.removeFirst();
@@ -89,11 +84,13 @@ final class InputRunner<K, V> {
     private void prepareGroup(Processor<K, V> current) {
         Deserializer<K> keys = binding.topic().keySerde().deserializer();
         Deserializer<V> values = binding.topic().valueSerde().deserializer();
-        int recordCount = loadGroup();
-        for (int index = 0; index < recordCount; index++) {
-            ConsumerRecord<byte[], byte[]> source = queue.peek(index);
+        FetchedRecords records = queue.getRecords();
+        int endIndex = Math.min(records.size(), queue.getFirstIndex() + MAX_GROUP_RECORDS);
+        long groupBytes = 0;
+        for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
+            groupBytes += records.getValueLength(index);
             try {
-                InputRecord<K, V> record = InputRecord.deserialize(source, keys, values);
+                InputRecord<K, V> record = deserializeRecord(records, index, keys, values);
                 current.prefetch(record);
                 prepared.addLast(record);
             } catch (Throwable cause) {
@@ -103,47 +100,24 @@ final class InputRunner<K, V> {
         }
     }
 
-    /**
-     * Returns the size of the next group, and loads its records into the CPU cache. Another thread decoded them, and in
-     * a loop this short the cache misses of many records overlap.
-     */
-    private int loadGroup() {
-        int maxCount = Math.min(queue.size(), MAX_GROUP_RECORDS);
-        int recordCount = 0;
-        long groupBytes = 0;
-        long sum = 0;
-        while (recordCount < maxCount && groupBytes < MAX_GROUP_BYTES) {
-            ConsumerRecord<byte[], byte[]> source = queue.peek(recordCount++);
-            byte[] value = source.value();
-            groupBytes += PackedRecords.getLength(value);
-            sum += loadRecord(source);
-            sum += value == null || value.length == 0 ? 0 : value[value.length / 2] + value[value.length - 1];
-        }
-        loadedSum = sum;
-        return recordCount;
-    }
-
-    /** The stores' lookups for a whole group evict its records from the CPU cache again. */
-    private void reloadRecords() {
-        long sum = 0;
-        for (int index = 0; index < RELOAD_RECORDS; index++) {
-            sum += loadRecord(queue.peek(index));
-        }
-        loadedSum = sum;
-    }
-
-    private static long loadRecord(ConsumerRecord<byte[], byte[]> source) {
-        byte[] key = source.key();
-        return (key == null || key.length == 0 ? 0 : key[key.length - 1])
-                + PackedRecords.getLength(source.value())
-                + source.timestamp()
-                + source.headers().toArray().length;
+    private InputRecord<K, V> deserializeRecord(
+            FetchedRecords records, int index, Deserializer<K> keys, Deserializer<V> values) {
+        Headers headers = records.readHeaders(index);
+        byte[] key = records.copyKey(index);
+        byte[] value = records.copyValue(index);
+        return new InputRecord<>(
+                topic,
+                scope.getPartition(),
+                records.getOffset(index),
+                records.getTimestamp(index),
+                headers,
+                key == null ? null : keys.deserialize(topic, headers, key),
+                value == null ? null : values.deserialize(topic, headers, value));
     }
 
     @SuppressWarnings("unchecked") // prepareGroup() adds no other InputRecord.
-    private @Nullable Throwable callProcessor(
-            Processor<K, V> current, ConsumerRecord<byte[], byte[]> source, Object record) {
-        scope.getOutputs().setDefaults(source.timestamp(), source.headers());
+    private @Nullable Throwable callProcessor(Processor<K, V> current, InputRecord<?, ?> record) {
+        scope.getOutputs().setDefaults(record.getTimestampMs(), record.getHeaders());
         scope.getTransaction().begin();
         try {
             current.process((InputRecord<K, V>) record);

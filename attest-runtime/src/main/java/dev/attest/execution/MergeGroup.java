@@ -35,7 +35,7 @@ final class MergeGroup {
                     return null;
                 }
             } else if (earliest == null
-                    || queue.peek(0).timestamp() < earliest.getQueue().peek(0).timestamp()) {
+                    || queue.getFirstTimestampMs() < earliest.getQueue().getFirstTimestampMs()) {
                 earliest = input;
             }
         }

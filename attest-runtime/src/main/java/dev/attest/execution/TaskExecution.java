@@ -154,12 +154,14 @@ final class TaskExecution implements Execution {
         if (input == null) {
             return 0;
         }
-        ConsumerRecord<byte[], byte[]> record = input.getQueue().peek(0);
+        InputQueue queue = input.getQueue();
+        long timestampMs = queue.getFirstTimestampMs();
+        int valueBytes = queue.getRecords().getValueLength(queue.getFirstIndex());
         long previousTimeMs = scope.getStreamTimeMs();
-        if (record.timestamp() > previousTimeMs
+        if (timestampMs > previousTimeMs
                 && input.getMode() != InputMode.UNTIMED
-                && isPlausible(record.timestamp())) {
-            scope.setStreamTimeMs(record.timestamp());
+                && isPlausible(timestampMs)) {
+            scope.setStreamTimeMs(timestampMs);
             if (dueWork.runNextDue()) {
                 return 1;
             }
@@ -171,7 +173,7 @@ final class TaskExecution implements Execution {
             throw e;
         }
         processedCount++;
-        return 1 + PackedRecords.getLength(record.value()) / VALUE_BYTES_PER_UNIT;
+        return 1 + valueBytes / VALUE_BYTES_PER_UNIT;
     }
 
     private boolean isPlausible(long timestampMs) {
