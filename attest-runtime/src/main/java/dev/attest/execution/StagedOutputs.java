@@ -32,9 +32,18 @@ final class StagedOutputs implements RecordTransaction.Participant {
         Serializer<K> keySerializer = topic.keySerde().serializer();
         Serializer<V> valueSerializer = topic.valueSerde().serializer();
         return new Output<>() {
+            /** Most records have no headers and gain none, and share this empty instance. */
+            private @Nullable Headers spareHeaders;
+
             @Override
             public void emit(@Nullable K key, @Nullable V value) {
-                serializeRecord(key, value, defaultTimestampMs, new RecordHeaders(defaultHeaders));
+                Headers headers = spareHeaders;
+                spareHeaders = null;
+                if (headers == null || (defaultHeaders != null && defaultHeaders.toArray().length > 0)) {
+                    headers = new RecordHeaders(defaultHeaders);
+                }
+                serializeRecord(key, value, defaultTimestampMs, headers);
+                spareHeaders = headers.toArray().length == 0 ? headers : null;
             }
 
             @Override

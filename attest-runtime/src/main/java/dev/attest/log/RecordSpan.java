@@ -80,7 +80,7 @@ public final class RecordSpan {
         }
     }
 
-    TopicPartition getPartition() {
+    public TopicPartition getPartition() {
         return partition;
     }
 

@@ -1,5 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.attest.log.RecordSpan;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,6 +30,8 @@ final class BatchEncoder {
     record Batch(int baseSequence, int recordCount, MemoryRecords records) {}
 
     private final Compression compression;
+    private final Map<String, Lz4FrameEncoder> lz4EncodersByTopic = new HashMap<>();
+    private ByteBuffer compressed = ByteBuffer.allocate(0);
     private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES).position(HEADER_BYTES);
 
     BatchEncoder(Compression compression) {
@@ -39,31 +43,40 @@ final class BatchEncoder {
      * record can exceed {@code maxBatchBytes}. {@code nowMs} replaces negative timestamps.
      */
     List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
-        PartitionEncoder encoder = new PartitionEncoder(producer, maxBatchBytes, nowMs);
+        PartitionEncoder encoder = new PartitionEncoder(spans.get(0).getPartition().topic(), producer, maxBatchBytes, nowMs);
         spans.forEach(span -> span.visitRecords(encoder));
         encoder.sealBatch();
         return encoder.batches;
     }
 
-    /** Returns room for the header and the compressed records, or null if that saves less than a tenth. */
-    private @Nullable ByteBuffer compressRecords() {
+    /** Writes the records to {@link #compressed}, after room for the header, and returns whether that saves a tenth. */
+    private boolean compressRecords(String topic, int recordCount) {
         int recordBytes = buffer.position() - HEADER_BYTES;
         if (compression.type() == CompressionType.NONE || recordBytes < MIN_COMPRESSED_BYTES) {
-            return null;
+            return false;
         }
-        ByteBufferOutputStream output = new ByteBufferOutputStream(HEADER_BYTES + recordBytes / 2);
-        output.position(HEADER_BYTES);
-        try (OutputStream compressor = compression.wrapForOutput(output, RecordBatch.CURRENT_MAGIC_VALUE)) {
-            compressor.write(buffer.array(), HEADER_BYTES, recordBytes);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (compressed.capacity() < HEADER_BYTES + Lz4FrameEncoder.computeMaxBytes(recordBytes)) {
+            compressed = ByteBuffer.allocate(Lz4FrameEncoder.computeMaxBytes(buffer.capacity()) + HEADER_BYTES);
         }
-        return output.position() - HEADER_BYTES < recordBytes * 0.9
-                ? output.buffer().flip()
-                : null;
+        compressed.clear().position(HEADER_BYTES);
+        if (compression.type() == CompressionType.LZ4) {
+            lz4EncodersByTopic
+                    .computeIfAbsent(topic, absent -> new Lz4FrameEncoder())
+                    .encodeFrame(buffer.array(), HEADER_BYTES, buffer.position(), recordCount, compressed);
+        } else {
+            ByteBufferOutputStream output = new ByteBufferOutputStream(compressed);
+            try (OutputStream compressor = compression.wrapForOutput(output, RecordBatch.CURRENT_MAGIC_VALUE)) {
+                compressor.write(buffer.array(), HEADER_BYTES, recordBytes);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            compressed = output.buffer();
+        }
+        return compressed.position() - HEADER_BYTES < recordBytes * 0.9;
     }
 
     private final class PartitionEncoder implements RecordSpan.Visitor {
+        private final String topic;
         private final ProducerEpoch producer;
         private final int maxBatchBytes;
         private final long nowMs;
@@ -73,7 +86,8 @@ final class BatchEncoder {
         private long baseTimestampMs;
         private long maxTimestampMs;
 
-        PartitionEncoder(ProducerEpoch producer, int maxBatchBytes, long nowMs) {
+        PartitionEncoder(String topic, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
+ this.topic = topic;
             this.producer = producer;
             this.maxBatchBytes = maxBatchBytes;
             this.nowMs = nowMs;
@@ -108,16 +122,16 @@ final class BatchEncoder {
         }
 
         private void sealBatch() {
-            ByteBuffer compressed = compressRecords();
-            ByteBuffer batch =
-                    compressed != null ? compressed : ByteBuffer.wrap(Arrays.copyOf(buffer.array(), buffer.position()));
+            boolean isCompressed = compressRecords(topic, recordCount);
+            ByteBuffer content = isCompressed ? compressed : buffer;
+            ByteBuffer batch = ByteBuffer.wrap(Arrays.copyOf(content.array(), content.position()));
             DefaultRecordBatch.writeHeader(
                     batch,
                     /* baseOffset= */ 0,
                     /* lastOffsetDelta= */ recordCount - 1,
                     batch.limit(),
                     RecordBatch.CURRENT_MAGIC_VALUE,
-                    compressed != null ? compression.type() : CompressionType.NONE,
+                    isCompressed ? compression.type() : CompressionType.NONE,
                     TimestampType.CREATE_TIME,
                     baseTimestampMs,
                     maxTimestampMs,

@@ -1,0 +1,162 @@
+package dev.attest.log.kafka.protocol;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Writes LZ4 blocks of records that share a template, such as JSON with the same fields in the same order. A general
+ * compressor hashes every position to find a match. This one knows the template's <em>anchors</em>, one 8-byte word of
+ * each constant part, so it only scans for the next anchor and extends the match against its previous occurrence. Input
+ * that does not fit the template gives a larger block, never a wrong one.
+ */
+final class TemplateCompressor {
+    /** The copy of literals writes up to this many bytes past their end. */
+    static final int TARGET_PADDING_BYTES = 8;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int SAMPLE_RECORD_COUNT = 64;
+    private static final int MIN_MATCH_BYTES = 4;
+    private static final int MAX_TOKEN_LENGTH = 15;
+
+    /** Covers the rules of the block format: the last match starts 12 bytes before the end, and ends 5 before it. */
+    private static final int END_MARGIN_BYTES = 16;
+
+    private final long[] anchors;
+    private final int[] previousIndexes;
+
+    private TemplateCompressor(long[] anchors) {
+        this.anchors = anchors;
+        previousIndexes = new int[anchors.length];
+    }
+
+    /** Finds the anchors of the records, of {@code recordBytes} on average, from {@code start} up to {@code end}. */
+    static TemplateCompressor learnTemplate(byte[] source, int start, int end, int recordBytes) {
+        int sampleEnd = (int) Math.min(end - Long.BYTES, start + (long) SAMPLE_RECORD_COUNT * recordBytes);
+        Map<Long, Integer> counts = new HashMap<>();
+        for (int index = start; index < sampleEnd; index++) {
+            counts.merge(getWord(source, index), 1, Integer::sum);
+        }
+        int recordCount = (sampleEnd - start) / recordBytes;
+        int minCount = Math.max(2, recordCount * 9 / 10);
+        LongStream.Builder anchors = LongStream.builder();
+        long firstAnchor = 0;
+        int firstIndex = -1;
+        long bestWord = 0;
+        int bestCount = 0;
+        for (int index = start; index < sampleEnd; index++) {
+            int count = Math.min(recordCount, counts.getOrDefault(getWord(source, index), 0));
+            // The first of the most frequent words is best. The end of the sample makes counts differ by one.
+            if (count >= minCount && count > bestCount + 1) {
+                bestWord = getWord(source, index);
+                bestCount = count;
+            } else if (count < minCount && bestCount > 0) {
+                // A constant part ends here.
+                if (firstIndex < 0) {
+                    firstAnchor = bestWord;
+                    firstIndex = index;
+                } else if (bestWord == firstAnchor && index - firstIndex > recordBytes / 2) {
+                    break;
+                }
+                anchors.add(bestWord);
+                bestCount = 0;
+            }
+        }
+        return new TemplateCompressor(anchors.build().toArray());
+    }
+
+    /** Compresses at most 64 KiB, and returns the index after the block in {@code target}. */
+    int compressBlock(byte[] source, int start, int end, byte[] target, int targetStart) {
+        Arrays.fill(previousIndexes, -1);
+        int searchEnd = anchors.length == 0 ? start : end - END_MARGIN_BYTES;
+        int literalStart = start;
+        int output = targetStart;
+        int searchStart = start;
+        int matchStart = start;
+        int distance = 0;
+        for (int anchor = 0; searchStart < searchEnd; anchor = anchor + 1 == anchors.length ? 0 : anchor + 1) {
+            int previousIndex = previousIndexes[anchor];
+            if (previousIndex >= 0 && previousIndex + distance > matchStart && previousIndex + distance + Long.BYTES <= literalStart) {
+                // The variable part before this anchor was also equal, so the last match includes it.
+                previousIndexes[anchor] = previousIndex + distance;
+                continue;
+            }
+            int index = findWord(source, searchStart, searchEnd, anchors[anchor]);
+            if (index == searchEnd) {
+                break;
+            }
+            previousIndexes[anchor] = index;
+            searchStart = index + Long.BYTES;
+            if (previousIndex >= 0) {
+                distance = index - previousIndex;
+                matchStart = index;
+                searchStart = findMatchEnd(source, searchStart, searchEnd, distance);
+                output = writeSequence(source, literalStart, index, searchStart - index, distance, target, output);
+                literalStart = searchStart;
+            }
+        }
+        output = writeToken(end - literalStart, 0, target, output);
+        System.arraycopy(source, literalStart, target, output, end - literalStart);
+        return output + end - literalStart;
+    }
+
+    private static int findWord(byte[] source, int start, int end, long word) {
+        int index = start;
+        while (index < end && getWord(source, index) != word) {
+            index++;
+        }
+        return index;
+    }
+
+    private static int findMatchEnd(byte[] source, int start, int end, int distance) {
+        int index = start;
+        for (; index < end; index += Long.BYTES) {
+            long difference = getWord(source, index) ^ getWord(source, index - distance);
+            if (difference != 0) {
+                return index + (Long.numberOfTrailingZeros(difference) >>> 3);
+            }
+        }
+        return index;
+    }
+
+    private static int writeSequence(
+            byte[] source, int literalStart, int literalEnd, int matchBytes, int distance, byte[] target, int start) {
+        int literalBytes = literalEnd - literalStart;
+        int output = writeToken(literalBytes, matchBytes - MIN_MATCH_BYTES, target, start);
+        int copiedBytes = 0;
+        do {
+            WORDS.set(target, output + copiedBytes, getWord(source, literalStart + copiedBytes));
+            copiedBytes += Long.BYTES;
+        } while (copiedBytes < literalBytes);
+        output += literalBytes;
+        target[output] = (byte) distance;
+        target[output + 1] = (byte) (distance >>> 8);
+        return writeLengthExtension(matchBytes - MIN_MATCH_BYTES, target, output + 2);
+    }
+
+    private static int writeToken(int literalLength, int matchLength, byte[] target, int start) {
+        target[start] = (byte) (Math.min(literalLength, MAX_TOKEN_LENGTH) << 4 | Math.min(matchLength, MAX_TOKEN_LENGTH));
+        return writeLengthExtension(literalLength, target, start + 1);
+    }
+
+    private static int writeLengthExtension(int length, byte[] target, int start) {
+        if (length < MAX_TOKEN_LENGTH) {
+            return start;
+        }
+        int output = start;
+        int remaining = length - MAX_TOKEN_LENGTH;
+        for (; remaining >= 0xFF; remaining -= 0xFF) {
+            target[output++] = (byte) 0xFF;
+        }
+        target[output] = (byte) remaining;
+        return output + 1;
+    }
+
+    private static long getWord(byte[] source, int index) {
+        return (long) WORDS.get(source, index);
+    }
+}
