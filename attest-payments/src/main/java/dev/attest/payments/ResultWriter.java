@@ -2,9 +2,8 @@ package dev.attest.payments;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
-/** Encodes the results of one partition as JSON. */
+/** Encodes the results of one partition as JSON. A result is valid until the next call. */
 final class ResultWriter {
     private static final byte[] ACCEPTED = encodeAscii("{\"status\":\"accepted\",\"payment_id\":\"");
     private static final byte[] DUPLICATE = encodeAscii("{\"status\":\"duplicate\",\"payment_id\":\"");
@@ -16,6 +15,8 @@ final class ResultWriter {
     // Escaping makes at most 6 bytes of each byte of a payment ID. The other fields need less than 256.
     private final byte[] buffer = new byte[6 * Payments.MAX_ID_BYTES + 256];
     private final byte[] partitionField;
+    /** The last result of each length, modulo the size. New arrays were a tenth of a worker's allocation. */
+    private final byte[][] results = new byte[16][];
 
     ResultWriter(int partition) {
         partitionField = encodeAscii(",\"partition\":" + partition + ",\"offset\":");
@@ -44,7 +45,14 @@ final class ResultWriter {
     private byte[] finishResult(int start, long offset) {
         int end = NumberOutput.outputLong(offset, buffer, appendBytes(partitionField, start));
         buffer[end] = '}';
-        return Arrays.copyOf(buffer, end + 1);
+        int slot = (end + 1) % results.length;
+        byte[] result = results[slot];
+        if (result == null || result.length != end + 1) {
+            result = new byte[end + 1];
+            results[slot] = result;
+        }
+        System.arraycopy(buffer, 0, result, 0, result.length);
+        return result;
     }
 
     private int appendBytes(byte[] bytes, int start) {

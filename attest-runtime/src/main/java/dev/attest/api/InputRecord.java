@@ -18,7 +18,13 @@ public final class InputRecord<K, V> {
 
     /** Creates a record from a key and a value that are already deserialized. */
     public InputRecord(
-            String topic, int partition, long offset, long timestampMs, Headers headers, @Nullable K key, @Nullable V value) {
+            String topic,
+            int partition,
+            long offset,
+            long timestampMs,
+            Headers headers,
+            @Nullable K key,
+            @Nullable V value) {
         this.topic = topic;
         this.partition = partition;
         this.offset = offset;
@@ -32,7 +38,11 @@ public final class InputRecord<K, V> {
     public static <K, V> InputRecord<K, V> deserialize(
             ConsumerRecord<byte[], byte[]> source, Deserializer<K> keys, Deserializer<V> values) {
         return new InputRecord<>(
-                source.topic(), source.partition(), source.offset(), source.timestamp(), source.headers(),
+                source.topic(),
+                source.partition(),
+                source.offset(),
+                source.timestamp(),
+                source.headers(),
                 source.key() == null ? null : keys.deserialize(source.topic(), source.headers(), source.key()),
                 source.value() == null ? null : values.deserialize(source.topic(), source.headers(), source.value()));
     }

@@ -6,8 +6,8 @@ import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes to one topic, in the transaction that commits the current input record. Byte arrays that are passed in must
- * not be modified afterwards.
+ * Writes to one topic, in the transaction that commits the current input record. Each call copies what it is given, so
+ * the caller can use its arrays again.
  */
 public interface Output<K, V> {
     /**

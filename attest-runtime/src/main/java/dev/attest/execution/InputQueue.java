@@ -1,12 +1,10 @@
 package dev.attest.execution;
 
-import dev.attest.log.FetchedRecords;
 import dev.attest.log.Cursor;
+import dev.attest.log.FetchedRecords;
 import dev.attest.log.LogReader;
 import dev.attest.program.ExecutionContext;
 import dev.attest.store.InputPosition;
-import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** The fetched, unprocessed records of one input partition, and the position of the first of them. */

@@ -1,17 +1,16 @@
 package dev.attest.execution;
 
-import dev.attest.log.FetchedRecords;
-import org.apache.kafka.common.header.Headers;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Processor;
-import dev.attest.log.PackedRecords;
+import dev.attest.log.FetchedRecords;
 import dev.attest.program.ProcessingException;
 import java.util.ArrayDeque;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +65,8 @@ final class InputRunner<K, V> {
             prepareGroup(current);
         }
         Object outcome = prepared.removeFirst();
-        Throwable failure = outcome instanceof InputRecord<?, ?> record ? callProcessor(current, record) : (Throwable) outcome;
+        Throwable failure =
+                outcome instanceof InputRecord<?, ?> record ? callProcessor(current, record) : (Throwable) outcome;
         if (failure != null) {
             rejectRecord(queue.getRecords().get(queue.getFirstIndex()), failure);
         }

@@ -4,7 +4,6 @@ import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
-import dev.attest.log.PackedRecords;
 import dev.attest.log.Topics;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
@@ -18,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what one task does next: a due timer or the next record of an input, in slices of bounded work. */
@@ -158,9 +156,7 @@ final class TaskExecution implements Execution {
         long timestampMs = queue.getFirstTimestampMs();
         int valueBytes = queue.getRecords().getValueLength(queue.getFirstIndex());
         long previousTimeMs = scope.getStreamTimeMs();
-        if (timestampMs > previousTimeMs
-                && input.getMode() != InputMode.UNTIMED
-                && isPlausible(timestampMs)) {
+        if (timestampMs > previousTimeMs && input.getMode() != InputMode.UNTIMED && isPlausible(timestampMs)) {
             scope.setStreamTimeMs(timestampMs);
             if (dueWork.runNextDue()) {
                 return 1;
@@ -173,7 +169,7 @@ final class TaskExecution implements Execution {
             throw e;
         }
         processedCount++;
-        return 1 + valueBytes / VALUE_BYTES_PER_UNIT;
+        return 1L + valueBytes / VALUE_BYTES_PER_UNIT;
     }
 
     private boolean isPlausible(long timestampMs) {

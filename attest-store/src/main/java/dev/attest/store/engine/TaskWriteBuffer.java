@@ -30,12 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class TaskWriteBuffer implements WriteBuffer {
     private final TaskState state;
     private final Map<String, TaskState.Store> stores = new LinkedHashMap<>();
+    private final int[] previousSectionBytes;
     private @Nullable CommitHash sealedHash;
     private long previousNewBytes;
     private boolean isDropped;
 
     TaskWriteBuffer(TaskState state, List<StoreDefinition> definitions) {
         this.state = state;
+        previousSectionBytes = new int[definitions.size()];
         // Windowed sets are sealed first, because their rebuild start paces the sweeps.
         for (StoreDefinition definition : definitions.stream()
                 .sorted(Comparator.comparing(StoreDefinition::kind).reversed())
@@ -114,7 +116,7 @@ final class TaskWriteBuffer implements WriteBuffer {
         long sweptBytes = 0;
         List<TableSection> sections = new ArrayList<>(stores.size());
         for (TaskState.Store store : stores.values()) {
-            ByteWriter section = new ByteWriter(256);
+            ByteWriter section = new ByteWriter(256 + previousSectionBytes[sections.size()] / 8 * 9);
             RebuildStart start;
             if (store.table() instanceof KeyValueTable table) {
                 table.planSweep(previousNewBytes, windowStartSequence);
@@ -127,6 +129,7 @@ final class TaskWriteBuffer implements WriteBuffer {
             if (start.sequence() < rebuildStart.sequence()) {
                 rebuildStart = start;
             }
+            previousSectionBytes[sections.size()] = section.getLength();
             sections.add(new TableSection(store.definition(), section.getArray(), 0, section.getLength()));
         }
         if (parent != null) {

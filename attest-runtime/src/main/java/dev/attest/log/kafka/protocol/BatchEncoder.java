@@ -1,7 +1,5 @@
 package dev.attest.log.kafka.protocol;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.attest.log.RecordSpan;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,7 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -19,9 +19,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes one partition's records of a transaction at a time, in one buffer that therefore stays in the CPU cache. */
+@SuppressWarnings("ByteBufferBackingArray") // Both buffers are whole arrays.
 final class BatchEncoder {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
@@ -43,7 +43,8 @@ final class BatchEncoder {
      * record can exceed {@code maxBatchBytes}. {@code nowMs} replaces negative timestamps.
      */
     List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
-        PartitionEncoder encoder = new PartitionEncoder(spans.get(0).getPartition().topic(), producer, maxBatchBytes, nowMs);
+        PartitionEncoder encoder =
+                new PartitionEncoder(spans.get(0).getPartition().topic(), producer, maxBatchBytes, nowMs);
         spans.forEach(span -> span.visitRecords(encoder));
         encoder.sealBatch();
         return encoder.batches;
@@ -87,7 +88,7 @@ final class BatchEncoder {
         private long maxTimestampMs;
 
         PartitionEncoder(String topic, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
- this.topic = topic;
+            this.topic = topic;
             this.producer = producer;
             this.maxBatchBytes = maxBatchBytes;
             this.nowMs = nowMs;

@@ -48,7 +48,12 @@ final class TemplateCompressor {
         int firstIndex = -1;
         long bestWord = 0;
         int bestCount = 0;
-        for (int index = start; index < sampleEnd; index++) {
+        int firstVariableIndex = start;
+        while (firstVariableIndex < sampleEnd
+                && counts.getOrDefault(getWord(source, firstVariableIndex), 0) >= minCount) {
+            firstVariableIndex++;
+        }
+        for (int index = firstVariableIndex; index < sampleEnd; index++) {
             int count = Math.min(recordCount, counts.getOrDefault(getWord(source, index), 0));
             // The first of the most frequent words is best. The end of the sample makes counts differ by one.
             if (count >= minCount && count > bestCount + 1) {
@@ -80,7 +85,9 @@ final class TemplateCompressor {
         int distance = 0;
         for (int anchor = 0; searchStart < searchEnd; anchor = anchor + 1 == anchors.length ? 0 : anchor + 1) {
             int previousIndex = previousIndexes[anchor];
-            if (previousIndex >= 0 && previousIndex + distance > matchStart && previousIndex + distance + Long.BYTES <= literalStart) {
+            if (previousIndex >= 0
+                    && previousIndex + distance > matchStart
+                    && previousIndex + distance + Long.BYTES <= literalStart) {
                 // The variable part before this anchor was also equal, so the last match includes it.
                 previousIndexes[anchor] = previousIndex + distance;
                 continue;
@@ -139,7 +146,8 @@ final class TemplateCompressor {
     }
 
     private static int writeToken(int literalLength, int matchLength, byte[] target, int start) {
-        target[start] = (byte) (Math.min(literalLength, MAX_TOKEN_LENGTH) << 4 | Math.min(matchLength, MAX_TOKEN_LENGTH));
+        target[start] =
+                (byte) (Math.min(literalLength, MAX_TOKEN_LENGTH) << 4 | Math.min(matchLength, MAX_TOKEN_LENGTH));
         return writeLengthExtension(literalLength, target, start + 1);
     }
 
