@@ -13,6 +13,7 @@ import dev.attest.cli.status.StatusCommand;
 import dev.attest.cli.traffic.CheckCommand;
 import dev.attest.cli.traffic.LoadCommand;
 import dev.attest.cli.worker.PaymentsCommand;
+import dev.attest.cli.worker.Preloader;
 import dev.attest.config.ConfigurationException;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
@@ -58,9 +59,12 @@ public final class Main {
     }
 
     static int execute(String... arguments) {
+        boolean isWorker = arguments.length > 0 && arguments[0].equals("payments");
+        if (isWorker) {
+            Preloader.startIfCoreIsSpare();
+        }
         CommandLine commandLine = new CommandLine(new Main());
         // A restarting worker does not pay for reflection on the other commands.
-        boolean isWorker = arguments.length > 0 && arguments[0].equals("payments");
         (isWorker ? List.of(PaymentsCommand.class) : listCommands()).forEach(commandLine::addSubcommand);
         return commandLine
                 .registerConverter(Duration.class, Durations::parseDuration)

@@ -1,0 +1,32 @@
+package dev.attest.cli.worker;
+
+import dev.attest.config.AttestConfig;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Runs a worker's slowest class initializers on a spare core while the command line is parsed (journal/start-up.md). */
+public final class Preloader extends Thread {
+    private Preloader() {
+        super("attest-preload");
+    }
+
+    public static void startIfCoreIsSpare() {
+        if (Runtime.getRuntime().availableProcessors() > 1) {
+            new Preloader().start();
+        }
+    }
+
+    @Override
+    public void run() {
+        try {
+            // AttestConfig also starts the logger.
+            for (Class<?> type : List.of(AttestConfig.class, Errors.class, ApiKeys.class)) {
+                MethodHandles.publicLookup().ensureInitialized(type);
+            }
+        } catch (IllegalAccessException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
