@@ -29,6 +29,9 @@ final class InputRunner<K, V> {
 
     private @Nullable Processor<K, V> processor;
 
+    /** Starts small: in a new JVM, a full group of every task would delay the first results by 0.3 s. */
+    private int maxGroupRecords = 16;
+
     InputRunner(
             Application.InputBinding<K, V> binding,
             String topic,
@@ -85,7 +88,8 @@ final class InputRunner<K, V> {
         Deserializer<K> keys = binding.topic().keySerde().deserializer();
         Deserializer<V> values = binding.topic().valueSerde().deserializer();
         FetchedRecords records = queue.getRecords();
-        int endIndex = Math.min(records.size(), queue.getFirstIndex() + MAX_GROUP_RECORDS);
+        int endIndex = Math.min(records.size(), queue.getFirstIndex() + maxGroupRecords);
+        maxGroupRecords = Math.min(MAX_GROUP_RECORDS, 2 * maxGroupRecords);
         long groupBytes = 0;
         for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
             groupBytes += records.getValueLength(index);
