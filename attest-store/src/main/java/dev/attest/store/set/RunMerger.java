@@ -83,18 +83,30 @@ final class RunMerger {
 
     private Run writeRun() {
         while (tree[1] != EXHAUSTED) {
-            writeEntries();
+            if (inputs.length == 1) {
+                copyEntries();
+            } else {
+                mergeEntries();
+            }
         }
         return writer.finishRun();
     }
 
-    private void writeEntries() {
+    /** Without the tree, no entry's loads wait for the previous entry's hash. */
+    private void copyEntries() {
+        for (int count = 0; count < ENTRIES_PER_CALL; count++) {
+            writeEntry(0);
+            if (!inputs[0].advance()) {
+                tree[1] = EXHAUSTED;
+                return;
+            }
+        }
+    }
+
+    private void mergeEntries() {
         for (int count = 0; count < ENTRIES_PER_CALL && tree[1] != EXHAUSTED; count++) {
             int input = (int) tree[1];
-            EntryCursor entry = inputs[input];
-            if (entry.stamp >= expiryFloor) {
-                writer.writeEntry(entry, mapKeyCode(entry, keyCodes[input]));
-            }
+            writeEntry(input);
             long value = advanceInput(input);
             for (int node = inputs.length + input; node > 1; node >>= 1) {
                 tree[node] = value;
@@ -103,6 +115,13 @@ final class RunMerger {
                 value += difference & difference >> 63;
             }
             tree[1] = value;
+        }
+    }
+
+    private void writeEntry(int input) {
+        EntryCursor entry = inputs[input];
+        if (entry.stamp >= expiryFloor) {
+            writer.writeEntry(entry, mapKeyCode(entry, keyCodes[input]));
         }
     }
 
