@@ -124,22 +124,27 @@ public final class BlockFile implements AutoCloseable {
         return new ByteReader(target, skipCount, skipCount + byteCount);
     }
 
-    /** Verifies the blocks from {@code firstBlockIndex} up to {@code endBlockIndex}. */
+    /** Verifies the blocks from {@code firstBlockIndex} up to {@code endBlockIndex} as the device holds them. */
     public void verifyBlocks(long firstBlockIndex, long endBlockIndex) {
         if (firstBlockIndex < endBlockIndex) {
-            scanBlocks(firstBlockIndex, endBlockIndex, (block, blockIndex) -> {});
+            scanBlocks(firstBlockIndex, endBlockIndex, false, (block, blockIndex) -> {});
         }
     }
 
     /** Passes each block of a range that is read only once to {@code blocks}, with its index. The array is reused. */
     public void scanBlocks(long firstBlockIndex, long endBlockIndex, ObjLongConsumer<byte[]> blocks) {
+        scanBlocks(firstBlockIndex, endBlockIndex, true, blocks);
+    }
+
+    private void scanBlocks(
+            long firstBlockIndex, long endBlockIndex, boolean mayUseCache, ObjLongConsumer<byte[]> blocks) {
         checkBlockIndex(firstBlockIndex);
         checkBlockIndex(endBlockIndex - 1);
         long end = getDiskPosition(endBlockIndex);
         byte[] block = new byte[BLOCK_BYTES];
         long[] nextIndex = {firstBlockIndex};
         try {
-            file.scanRange(firstBlockIndex * BLOCK_BYTES, end, chunk -> {
+            file.scanRange(firstBlockIndex * BLOCK_BYTES, end, mayUseCache, chunk -> {
                 while (chunk.hasRemaining()) {
                     int byteCount = Math.min(BLOCK_BYTES, chunk.remaining());
                     chunk.get(block, 0, byteCount);

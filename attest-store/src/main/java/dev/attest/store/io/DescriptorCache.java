@@ -80,8 +80,9 @@ final class DescriptorCache {
         }
 
         @Override
-        public void scanRange(long start, long end, Consumer<ByteBuffer> chunks) throws IOException {
-            SequentialReads.scanRange(path, this, start, end, chunks);
+        public void scanRange(long start, long end, boolean mayUseCache, Consumer<ByteBuffer> chunks)
+                throws IOException {
+            SequentialReads.scanRange(path, this, start, end, mayUseCache, chunks);
         }
 
         @Override

@@ -68,8 +68,11 @@ public interface FileSystem {
         /**
          * Reads bytes that will not be read again soon, and passes them on in order. {@code start} is a multiple of
          * {@link BlockFile#BLOCK_BYTES}, as is the length of each chunk but the last. A chunk is valid during its call.
+         *
+         * @param mayUseCache false to read from the device, if possible, even what the page cache holds
          */
-        default void scanRange(long start, long end, Consumer<ByteBuffer> chunks) throws IOException {
+        default void scanRange(long start, long end, boolean mayUseCache, Consumer<ByteBuffer> chunks)
+                throws IOException {
             ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(16 * BlockFile.BLOCK_BYTES, end - start));
             for (long position = start; position < end; position += buffer.capacity()) {
                 read(buffer.clear().limit((int) Math.min(buffer.capacity(), end - position)), position);

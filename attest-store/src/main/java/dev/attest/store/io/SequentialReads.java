@@ -26,9 +26,15 @@ final class SequentialReads {
     private SequentialReads() {}
 
     /** Implements {@link FileSystem.ReadableFile#scanRange} for {@code file}, which is open at {@code path}. */
-    static void scanRange(Path path, FileSystem.ReadableFile file, long start, long end, Consumer<ByteBuffer> chunks)
+    static void scanRange(
+            Path path,
+            FileSystem.ReadableFile file,
+            long start,
+            long end,
+            boolean mayUseCache,
+            Consumer<ByteBuffer> chunks)
             throws IOException {
-        boolean isUncached = end - start >= MIN_UNCACHED_BYTES && !isCached(path, start, end);
+        boolean isUncached = end - start >= MIN_UNCACHED_BYTES && !(mayUseCache && isCached(path, start, end));
         try (LocalFile direct = isUncached ? openDirect(path) : null) {
             for (long position = start; position < end; position += CHUNK_BYTES) {
                 int byteCount = (int) Math.min(CHUNK_BYTES, end - position);
@@ -51,7 +57,10 @@ final class SequentialReads {
         }
     }
 
-    /** Touches no page. Returns true if the answer is unknown, so that the ordinary read reports any error. */
+    /**
+     * Touches no page, but the mapping lasts until a garbage collection. Returns true if the answer is unknown, so that
+     * the ordinary read reports any error.
+     */
     private static boolean isCached(Path path, long start, long end) {
         try (FileChannel channel = FileChannel.open(path)) {
             return channel.map(FileChannel.MapMode.READ_ONLY, start, Math.min(Integer.MAX_VALUE, end - start))

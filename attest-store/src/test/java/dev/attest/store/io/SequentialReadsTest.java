@@ -32,13 +32,13 @@ class SequentialReadsTest {
             for (int pass = 0; pass < 2; pass++) {
                 for (int end : new int[] {FILE_BYTES, FILE_BYTES - 28, 200 * BlockFile.BLOCK_BYTES}) {
                     ByteBuffer actual = ByteBuffer.allocate(end - BlockFile.BLOCK_BYTES);
-                    file.scanRange(BlockFile.BLOCK_BYTES, end, actual::put);
+                    file.scanRange(BlockFile.BLOCK_BYTES, end, true, actual::put);
                     assertThat(actual.flip())
                             .isEqualTo(ByteBuffer.wrap(Arrays.copyOfRange(content, BlockFile.BLOCK_BYTES, end)));
                 }
                 file.preload();
             }
-            assertThatThrownBy(() -> file.scanRange(0, FILE_BYTES + 1, chunk -> {}))
+            assertThatThrownBy(() -> file.scanRange(0, FILE_BYTES + 1, false, chunk -> {}))
                     .isInstanceOf(EOFException.class);
         }
     }
