@@ -2,15 +2,19 @@ package dev.attest.faults.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.cli.status.StatusView;
 import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.IdStyle;
 import dev.attest.harness.load.Workload;
+import dev.attest.task.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -114,6 +118,35 @@ class WorkerFailureIT {
             assertThat(remaining.readLog()).contains("is down: it has exited").doesNotContain("no heartbeat");
             job.requireNoWipe();
         }
+    }
+
+    @Test
+    void keepsStandbysInAnotherZoneAndSurvivesTheLossOfOne() {
+        try (PaymentsJob job = createJob("zones", 8)) {
+            // All copies start in one zone, so the standbys have to move when a second one appears.
+            List<ChildProcess> firstZone = List.of(job.startWorker("--zone=a"), job.startWorker("--zone=a"));
+            job.startLoad(load -> load.setRate(1000));
+            job.waitForRunningTasks(status -> status.workers().size() == 2);
+            job.startWorker("--zone=b");
+            job.waitForRunningTasks(WorkerFailureIT::hasStandbysInOtherZones);
+
+            firstZone.forEach(ChildProcess::kill);
+
+            StatusView status = job.waitForRunningTasks(next -> next.workers().size() == 1);
+            assertThat(status.tasks()).noneMatch(task -> task.verdict().kind() == Verdict.Kind.REBUILD);
+            job.stopLoad();
+            job.resendAndCheck();
+        }
+    }
+
+    private static boolean hasStandbysInOtherZones(StatusView status) {
+        Map<String, String> zones = new HashMap<>();
+        status.workers().forEach(row -> zones.put(row.worker().name(), row.worker().zone()));
+        return status.workers().stream().allMatch(row -> row.runningCount() >= 2)
+                && status.tasks().stream()
+                        .allMatch(task -> task.standbys().size() == 1
+                                && task.standbys().get(0).phase().equals("STANDBY")
+                                && !zones.get(task.worker()).equals(zones.get(task.standbys().get(0).worker())));
     }
 
     private static PaymentsJob createJob(String applicationId, int partitionCount) {
