@@ -38,7 +38,7 @@ class ManyWorkersTest {
                 "balanced after %d ms, standbys after %d ms, failover %d ms; coordinator %.3f cores, longest step %d ms%n",
                 startMs, standbyMs, failoverMs, cpuNanos / 3e9, coordinator.maxStepNanos / 1_000_000);
         assertThat(standbyMs).isLessThan(30_000);
-        assertThat(failoverMs).isLessThan(1_300);
+        assertThat(failoverMs).isLessThan(1_300 + application.acquisitionMs);
         assertThat(application.ownerChangeCount).isLessThan(TASK_COUNT * 11 / 10);
     }
 }

@@ -141,12 +141,14 @@ class WorkerFailureIT {
 
     private static boolean hasStandbysInOtherZones(StatusView status) {
         Map<String, String> zones = new HashMap<>();
-        status.workers().forEach(row -> zones.put(row.worker().name(), row.worker().zone()));
+        status.workers()
+                .forEach(row -> zones.put(row.worker().name(), row.worker().zone()));
         return status.workers().stream().allMatch(row -> row.runningCount() >= 2)
                 && status.tasks().stream()
                         .allMatch(task -> task.standbys().size() == 1
                                 && task.standbys().get(0).phase().equals("STANDBY")
-                                && !zones.get(task.worker()).equals(zones.get(task.standbys().get(0).worker())));
+                                && !zones.get(task.worker())
+                                        .equals(zones.get(task.standbys().get(0).worker())));
     }
 
     private static PaymentsJob createJob(String applicationId, int partitionCount) {

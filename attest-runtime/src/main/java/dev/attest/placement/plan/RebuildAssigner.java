@@ -45,7 +45,11 @@ final class RebuildAssigner {
         Map<DraftWorker, Integer> quotas = new LinkedHashMap<>();
         PriorityQueue<DraftWorker> queue = new PriorityQueue<>(Comparator.comparingDouble(
                 worker -> worker.getUtilization(meanWeight * (quotas.getOrDefault(worker, 0) + 1))));
-        queue.addAll(workers);
+        // Neighbors get the same broker and become each other's standbys, and workers that join together often share a
+        // machine.
+        workers.stream()
+                .sorted(Comparator.comparing(worker -> worker.member.id().directoryId()))
+                .forEach(queue::add);
         for (int i = 0; i < tasks.size(); i++) {
             DraftWorker worker = queue.remove();
             quotas.merge(worker, 1, Integer::sum);

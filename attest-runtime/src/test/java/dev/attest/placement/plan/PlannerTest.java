@@ -63,6 +63,19 @@ class PlannerTest {
     }
 
     @Test
+    void keepsBothCopiesOfFewTasksOnWorkersThatJoinedTogether() {
+        ModelCluster cluster = startCluster(2048, 160, 64, 1);
+        List<WorkerId> joinOrder = List.copyOf(cluster.workers.keySet());
+
+        assertThat(Arrays.stream(cluster.placements)
+                        .filter(placement -> joinOrder.indexOf(placement.owner()) / 8
+                                == joinOrder.indexOf(placement.standbys().get(0)) / 8)
+                        .count())
+                .as("8 workers per machine; a random standby gives 90")
+                .isLessThan(180);
+    }
+
+    @Test
     void returnsTasksToRestartedWorkerWithoutCopyingState() {
         ModelCluster cluster = startCluster(64, 8, 3, 1);
         Worker victim = cluster.listAvailable().get(0);
