@@ -92,8 +92,47 @@ size and the files do not.
 A typical fast restart joins after 0.9 s, has its placement at 1.1 s, its last verdict at 1.6 s and results on every
 partition at 1.9 s.
 
-**Not solved: 25,000 events/s.** The worker replays up to 150,000 events and then processes a backlog of 50,000 or more,
+**Not solved at that point: 25,000 events/s.** The worker replays up to 150,000 events and then processes a backlog of 50,000 or more,
 mostly before C2 has compiled either path. Also, the tasks that are verified last get no input for 1.5 s, apparently
 because the consumer first hands out what it holds for the others. `max.partition.fetch.bytes=49152` cut that gap to
 0.3–0.6 s and the stall to 3.2–3.7 s (2 runs). It was not adopted, because a limit below the producers' batch size
 should slow a backlog, and that was not measured.
+
+## After the protocol fetcher
+
+One pinned core and 12 tasks again, at a load average of 40 to 90. Three variants ran at once, each on its own core, and
+rotated over the cores. Identical runs differed by up to 2 times, so only large gains show. Results were not checked.
+
+| Stall after `kill -9`, s | Released build | Now |
+| --- | --- | --- |
+| 2,500 events/s | 2.2, 2.8 | 1.9 (1.5–2.1, 9 runs) |
+| 25,000 events/s | 5.4 (1 run) | 2.75 (1.7–3.5, 9 runs) |
+
+These two columns were not measured alternately. Most of the gain at 25,000 events/s is the
+[fetcher's](kafka-clients.md): with it alone, three runs gave 2.8 to 3.7 s, and every task had input at once.
+
+| Change | Gain by itself |
+| --- | --- |
+| A task's first prefetch group has 16 records, and each next one twice as many | 2.01 to 1.86 s (9 runs each). The worker used to parse and look up every task's whole backlog before the first result |
+| Slices in proportion to the input lag | Not timed alone. With equal slices, the busiest partitions had not caught up 10 s after some restarts, while the light ones had after 4 s |
+| No locale providers; no `java.sql` and `java.time` converters in picocli | About 30 and 20 ms of CPU (9 runs each) |
+| The logger and Kafka's protocol tables are initialized on a second core | Not timed. They take about 90 ms in the profile |
+
+| Tried without a gain | Mean stall, s, against the same build without it |
+| --- | --- |
+| Blocking C1 compilation, through a compiler directive, so that nothing is interpreted while it waits in the queue | 2.89 against 2.75, at 25,000 events/s (9 runs each) |
+| Tier 3 thresholds at a quarter | 2.68 against 2.75 |
+| JDK 25 with `-XX:+AOTClassLinking` in the archive | 2.32 against 1.86 on JDK 17, at 2,500 events/s |
+
+JDK 25's cache with method profiles was not tried: it is written when a JVM exits, which a killed worker never does.
+Running two variants on one core, to cancel the noise, only overloaded both.
+
+What is left is spread thinly. Of the first 1.3 s of CPU time, the compilers take 17%, linking lambdas and records' methods
+15%, class loading 8%, picocli 8% and the logger 4%. The replayed tail is 3% to 7%, so checkpoints stayed as they were.
+The sole worker's election takes 0.1 s.
+
+### The archive and a power loss
+
+The archive's content was synced but its rename was not, and the lock named a process ID. After a reboot, or in a
+container where each start has the same ID, that lock looked live, and no worker recorded an archive. The directory is
+now synced, and a lock is stale if it names the starting process or is 10 minutes old.
