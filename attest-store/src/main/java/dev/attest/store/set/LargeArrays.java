@@ -14,14 +14,14 @@ final class LargeArrays {
 
     private LargeArrays() {}
 
-    /** Returns an array of {@code byteCount} bytes, or up to half more, with any content. */
+    /** Returns an array of {@code byteCount} bytes, or up to a quarter more, with any content. */
     static byte[] acquireArray(int byteCount) {
         if (byteCount >= MIN_REUSED_BYTES) {
             synchronized (RELEASED) {
                 RELEASED.removeIf(reference -> reference.refersTo(null));
                 for (int index = RELEASED.size() - 1; index >= 0; index--) {
                     byte[] array = RELEASED.get(index).get();
-                    if (array != null && array.length >= byteCount && array.length - byteCount <= byteCount / 2) {
+                    if (array != null && array.length >= byteCount && array.length - byteCount <= byteCount / 4) {
                         RELEASED.remove(index);
                         return array;
                     }
