@@ -10,6 +10,8 @@ An ideal assignment computed from scratch (sort by leader, cut into equal parts)
 
 ## Grouping by leader
 
+[Keeping tasks grouped](grouping.md) has the later changes.
+
 Model: 512 tasks, 40 workers, 6 brokers, leaders reshuffled at random, weights from 0.5 to 1.5.
 
 | Swap rule | Moves | Workers above 2 brokers | Worst |
