@@ -1,5 +1,8 @@
 package dev.attest.faults.chaos;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.FetchRequest;
 import dev.attest.faults.chaos.ProxyRule.Action;
 import dev.attest.faults.chaos.ProxyRule.Request;
 import java.io.BufferedInputStream;
@@ -103,8 +106,12 @@ final class KafkaProxy implements AutoCloseable {
             Thread.sleep(connectionDelayMs);
             while (true) {
                 byte[] frame = readFrame(input);
-                RequestHeader header = RequestHeader.parse(getPayload(frame));
-                Request request = new Request(brokerId, Objects.toString(header.clientId(), ""), header.apiKey());
+                ByteBuffer payload = getPayload(frame);
+                RequestHeader header = RequestHeader.parse(payload);
+                int fetchWaitMs = header.apiKey() == ApiKeys.FETCH
+                        ? FetchRequest.parse(new ByteBufferAccessor(payload), header.apiVersion()).maxWait()
+                        : 0;
+                Request request = new Request(brokerId, Objects.toString(header.clientId(), ""), header.apiKey(), fetchWaitMs);
                 exchanges.add(new Exchange(header, request, applyRules(request, true)));
                 broker.getOutputStream().write(frame);
             }

@@ -24,7 +24,8 @@ final class ProxyRule implements AutoCloseable {
         }
     }
 
-    record Request(int brokerId, String clientId, ApiKeys apiKey) {
+    /** {@code fetchWaitMs} is 0 for a request other than a fetch. */
+    record Request(int brokerId, String clientId, ApiKeys apiKey, int fetchWaitMs) {
         boolean isFrom(String workerName) {
             return clientId.startsWith(workerName + "-");
         }
