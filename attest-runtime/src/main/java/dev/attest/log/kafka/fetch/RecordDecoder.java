@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.fetch;
 
+import org.apache.kafka.common.record.internal.CompressionType;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.store.InputPosition;
@@ -87,8 +88,12 @@ final class RecordDecoder {
                 reserveBytes(incompleteRecord.length);
                 buffer.limit(incompleteRecord.length).put(0, incompleteRecord);
                 while (!isFinished && (index.getRecordCount() == 0 || buffer.limit() < targetBytes)) {
+                    if (index.getRecordCount() == 0 && buffer.position() > 0) {
+                        // These records precede the start offset.
+                        buffer.compact().flip();
+                    }
                     if (stream == null) {
-                        openBatch();
+                        openBatch(targetBytes);
                     } else {
                         readRecords(stream, targetBytes);
                     }
@@ -115,7 +120,7 @@ final class RecordDecoder {
             }
         }
 
-        private void openBatch() {
+        private void openBatch(int targetBytes) {
             if (!batches.hasNext()) {
                 isFinished = true;
                 return;
@@ -123,42 +128,62 @@ final class RecordDecoder {
             DefaultRecordBatch batch = (DefaultRecordBatch) batches.next();
             int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
             ByteBuffer payload =
-                    ByteBuffer.wrap(input.bytes(), nextBatchStart + headerBytes, batch.sizeInBytes() - headerBytes);
+                    ByteBuffer.wrap(input.bytes(), nextBatchStart + headerBytes, batch.sizeInBytes() - headerBytes).slice();
             nextBatchStart += batch.sizeInBytes();
             baseOffset = batch.baseOffset();
             usesAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
             baseTimestampMs = usesAppendTime ? batch.maxTimestamp() : batch.baseTimestamp();
             leaderEpoch = batch.partitionLeaderEpoch();
             remainingCount = batch.countOrNull();
-            if (remainingCount != 0) {
+            if (remainingCount == 0) {
+                return;
+            }
+            int readBytes = payload.limit() <= targetBytes / 8 ? readAtOnce(batch.compressionType(), payload) : -1;
+            if (readBytes >= 0) {
+                indexRecords(readBytes);
+                checkBatchEnd();
+            } else {
                 stream = Compression.of(batch.compressionType())
                         .build()
-                        .wrapForInput(payload.slice(), RecordBatch.MAGIC_VALUE_V2, codecBuffers);
+                        .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, codecBuffers);
             }
+        }
+
+        /** Returns the number of bytes that it put after the buffer's limit, or -1 if the payload needs a stream. */
+        private int readAtOnce(CompressionType codec, ByteBuffer payload) {
+            if (codec == CompressionType.NONE) {
+                reserveBytes(payload.limit());
+                payload.get(buffer.array(), buffer.limit(), payload.limit());
+                return payload.limit();
+            }
+            if (codec == CompressionType.LZ4) {
+                reserveBytes(SmallLz4Frame.MAX_CONTENT_BYTES);
+                return SmallLz4Frame.tryDecompress(payload, buffer.array(), buffer.limit());
+            }
+            return -1;
         }
 
         private void readRecords(InputStream source, int targetBytes) throws IOException {
-            if (index.getRecordCount() == 0 && buffer.position() > 0) {
-                // These records precede the start offset.
-                buffer.compact().flip();
-            }
             int maxReadBytes = Math.max(targetBytes - buffer.limit(), targetBytes / 2);
             reserveBytes(maxReadBytes);
             int readBytes = source.readNBytes(buffer.array(), buffer.limit(), maxReadBytes);
-            buffer.limit(buffer.limit() + readBytes);
-            indexRecords();
+            indexRecords(readBytes);
             if (readBytes < maxReadBytes) {
                 closeBatch();
-                if (remainingCount != 0 || buffer.hasRemaining()) {
-                    throw new InvalidRecordException(
-                            "the record count of the batch at offset " + baseOffset + " does not match its content");
-                }
+                checkBatchEnd();
             }
         }
 
-        /** Indexes the complete records after the buffer's position. */
-        private void indexRecords() {
-            ByteBuffer records = buffer;
+        private void checkBatchEnd() {
+            if (remainingCount != 0 || buffer.hasRemaining()) {
+                throw new InvalidRecordException(
+                        "the record count of the batch at offset " + baseOffset + " does not match its content");
+            }
+        }
+
+        /** Extends the buffer's limit by {@code addedBytes}, and indexes the complete records after its position. */
+        private void indexRecords(int addedBytes) {
+            ByteBuffer records = buffer.limit(buffer.limit() + addedBytes);
             // A complete record is longer than the longest size field.
             while (remainingCount > 0 && records.remaining() > MAX_VARINT_BYTES) {
                 int start = records.position();

@@ -115,6 +115,15 @@ class BatchFilterTest {
     }
 
     @Test
+    void smallLz4BatchOfAJavaProducerNeedsNoStream() {
+        ByteBuffer batch = MemoryRecords.withRecords(Compression.lz4().build(), new SimpleRecord(new byte[1_000]))
+                .buffer();
+        ByteBuffer frame = batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD).slice();
+        assertThat(SmallLz4Frame.tryDecompress(frame, new byte[SmallLz4Frame.MAX_CONTENT_BYTES], 0))
+                .isGreaterThan(1_000);
+    }
+
+    @Test
     void wrongRecordCountIsRefused() {
         for (int recordCount : List.of(-1, 1, 3)) {
             MemoryRecords records = MemoryRecords.withRecords(
@@ -238,7 +247,9 @@ class BatchFilterTest {
 
         private byte[] createField() {
             byte[] bytes = new byte[random.nextInt(1 << random.nextInt(random.nextInt(50) == 0 ? 18 : 9))];
-            random.nextBytes(bytes);
+            if (random.nextBoolean()) {
+                random.nextBytes(bytes);
+            }
             return random.nextInt(8) == 0 ? null : bytes;
         }
 
