@@ -78,10 +78,7 @@ class ConnectionFaultIT {
     void newCursorsDoNotWaitForTheFetchOfAnotherCursor() {
         readNewRecord(openCursor(PARTITIONS.get(0)), PARTITIONS.get(0));
         try (ProxyRule rule = brokers.proxy()
-                .addRule(
-                        Action.HOLD_RESPONSE,
-                        request -> request.isFrom("app") && request.fetchWaitMs() >= 100,
-                        1)) {
+                .addRule(Action.HOLD_RESPONSE, request -> request.isFrom("app") && request.fetchWaitMs() >= 100, 1)) {
             waitUntil(() -> rule.getMatchCount() == 1);
             for (TopicPartition partition : PARTITIONS.subList(1, PARTITIONS.size())) {
                 Cursor cursor = openCursor(partition);

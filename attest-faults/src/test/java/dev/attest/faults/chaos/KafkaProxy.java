@@ -1,8 +1,5 @@
 package dev.attest.faults.chaos;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.requests.FetchRequest;
 import dev.attest.faults.chaos.ProxyRule.Action;
 import dev.attest.faults.chaos.ProxyRule.Request;
 import java.io.BufferedInputStream;
@@ -23,7 +20,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** Forwards Kafka requests between loopback ports, and drops or holds those that match a {@link ProxyRule}. */
@@ -109,9 +109,11 @@ final class KafkaProxy implements AutoCloseable {
                 ByteBuffer payload = getPayload(frame);
                 RequestHeader header = RequestHeader.parse(payload);
                 int fetchWaitMs = header.apiKey() == ApiKeys.FETCH
-                        ? FetchRequest.parse(new ByteBufferAccessor(payload), header.apiVersion()).maxWait()
+                        ? FetchRequest.parse(new ByteBufferAccessor(payload), header.apiVersion())
+                                .maxWait()
                         : 0;
-                Request request = new Request(brokerId, Objects.toString(header.clientId(), ""), header.apiKey(), fetchWaitMs);
+                Request request =
+                        new Request(brokerId, Objects.toString(header.clientId(), ""), header.apiKey(), fetchWaitMs);
                 exchanges.add(new Exchange(header, request, applyRules(request, true)));
                 broker.getOutputStream().write(frame);
             }

@@ -125,6 +125,8 @@ public record BrokerNode(
         // A follower that reaches the controller but not its leader blocks writes until it leaves the in-sync replicas.
         properties.put("replica.lag.time.max.ms", "6000");
         properties.put("controller.socket.timeout.ms", "3000");
+        // A follower that asks a new leader before it has learnt of its election blocks writes for this time.
+        properties.put("replica.fetch.backoff.ms", "50");
         // The next four shorten start-up and fit a small heap.
         properties.put("offsets.topic.num.partitions", Integer.toString(brokerCount));
         properties.put("transaction.state.log.num.partitions", Integer.toString(4 * brokerCount));

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka.fetch;
 
-import org.apache.kafka.common.record.internal.CompressionType;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.store.InputPosition;
@@ -13,6 +12,7 @@ import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
@@ -127,8 +127,9 @@ final class RecordDecoder {
             }
             DefaultRecordBatch batch = (DefaultRecordBatch) batches.next();
             int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-            ByteBuffer payload =
-                    ByteBuffer.wrap(input.bytes(), nextBatchStart + headerBytes, batch.sizeInBytes() - headerBytes).slice();
+            ByteBuffer payload = ByteBuffer.wrap(
+                            input.bytes(), nextBatchStart + headerBytes, batch.sizeInBytes() - headerBytes)
+                    .slice();
             nextBatchStart += batch.sizeInBytes();
             baseOffset = batch.baseOffset();
             usesAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;

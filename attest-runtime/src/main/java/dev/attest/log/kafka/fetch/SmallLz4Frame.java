@@ -9,11 +9,13 @@ final class SmallLz4Frame {
     static final int MAX_CONTENT_BYTES = 64 << 10;
 
     /** The magic number; independent blocks without checksums; blocks of 64 KiB; the checksum of these flags. */
-    private static final ByteBuffer HEADER = ByteBuffer.wrap(new byte[] {0x04, 0x22, 0x4d, 0x18, 0x60, 0x40, (byte) 0x82});
+    private static final ByteBuffer HEADER =
+            ByteBuffer.wrap(new byte[] {0x04, 0x22, 0x4d, 0x18, 0x60, 0x40, (byte) 0x82});
 
     private static final int BLOCK_START = HEADER.limit() + Integer.BYTES;
     private static final int OVERHEAD_BYTES = BLOCK_START + Integer.BYTES;
-    private static final LZ4SafeDecompressor DECOMPRESSOR = LZ4Factory.fastestInstance().safeDecompressor();
+    private static final LZ4SafeDecompressor DECOMPRESSOR =
+            LZ4Factory.fastestInstance().safeDecompressor();
 
     private SmallLz4Frame() {}
 

@@ -30,7 +30,6 @@ final class BatchSender {
     private static final short MIN_PRODUCE_VERSION = 13;
 
     private static final long POLL_TIMEOUT_MS = 50;
-    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
     private record TopicIndex(Uuid topicId, int partition) {}
 
@@ -40,7 +39,7 @@ final class BatchSender {
     private final ProducerConfig config;
     private final RetryTimer retries;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
-    private int timeoutDoublings;
+    private int timeoutCount;
     private String lastError = "";
 
     BatchSender(BrokerConnections connections, ProducerConfig config) {
@@ -54,7 +53,7 @@ final class BatchSender {
         List<PartitionWrite> pending = new ArrayList<>(writes);
         long startMs = BrokerConnections.getNowMs();
         retries.reset();
-        timeoutDoublings = 0;
+        timeoutCount = 0;
         lastError = "no connection to its leader";
         while (!pending.isEmpty()) {
             long elapsedMs = BrokerConnections.getNowMs() - startMs;
@@ -63,9 +62,8 @@ final class BatchSender {
                         "cannot write to " + pending.get(0).partition + " within delivery.timeout.ms: " + lastError);
             }
             long backoffMs = retries.getRemainingMs();
-            // A new connection takes a moment; one that takes longer can be to a former leader.
-            if (backoffMs == 0 && !sendRequests(pending) && elapsedMs > POLL_TIMEOUT_MS) {
-                connections.refreshMetadata();
+            if (backoffMs == 0) {
+                sendRequests(pending);
             }
             connections.poll(backoffMs > 0 ? backoffMs : POLL_TIMEOUT_MS);
             for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
@@ -75,16 +73,12 @@ final class BatchSender {
         }
     }
 
-    /** Returns whether every pending partition has a leader that is connected. */
-    private boolean sendRequests(List<PartitionWrite> pending) {
-        boolean hasLeaders = true;
+    private void sendRequests(List<PartitionWrite> pending) {
         Map<Node, List<PartitionWrite>> writesByLeader = new HashMap<>();
         for (PartitionWrite write : pending) {
             if (!write.isInFlight) {
                 Node leader = connections.findLeader(write.partition);
-                if (leader == null) {
-                    hasLeaders = false;
-                } else {
+                if (leader != null) {
                     writesByLeader
                             .computeIfAbsent(leader, unused -> new ArrayList<>())
                             .add(write);
@@ -94,19 +88,12 @@ final class BatchSender {
         for (Map.Entry<Node, List<PartitionWrite>> entry : writesByLeader.entrySet()) {
             if (connections.connect(entry.getKey())) {
                 sendRequest(entry.getKey(), entry.getValue());
-            } else if (pending.stream()
-                    .noneMatch(write ->
-                            write.isInFlight && entry.getKey().equals(connections.findLeader(write.partition)))) {
-                hasLeaders = false;
             }
         }
-        return hasLeaders;
     }
 
     private void sendRequest(Node leader, List<PartitionWrite> candidates) {
-        // The timeout grows so that a large request gets through a slow network.
-        int timeoutMs = (int) Math.min(
-                Integer.MAX_VALUE, (long) config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG) << timeoutDoublings);
+        int timeoutMs = connections.computeRequestTimeoutMs(timeoutCount);
         ProduceRequestData request = new ProduceRequestData()
                 .setTransactionalId(config.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG))
                 .setAcks((short) -1)
@@ -142,9 +129,7 @@ final class BatchSender {
     private void handleResponse(Exchange exchange) {
         exchange.writes().values().forEach(write -> write.isInFlight = false);
         if (!(BrokerConnections.getBody(exchange.response()) instanceof ProduceResponse response)) {
-            timeoutDoublings = Math.min(
-                    MAX_TIMEOUT_DOUBLINGS,
-                    timeoutDoublings + (exchange.response().wasTimedOut() ? 1 : 0));
+            timeoutCount += exchange.response().wasTimedOut() ? 1 : 0;
             lastError = "no response from broker " + exchange.response().destination();
             retries.backOff();
             return;

@@ -123,6 +123,9 @@ public final class BrokerConnections implements AutoCloseable {
                 throw new IOException("no connection to " + (broker == null ? "the broker" : broker));
             }
             poll(10);
+            if (broker != null && client.connectionFailed(broker)) {
+                throw new IOException("cannot connect to " + broker);
+            }
             broker = source.get();
         }
         List<ClientResponse> responses = new ArrayList<>(1);
@@ -152,10 +155,14 @@ public final class BrokerConnections implements AutoCloseable {
         }
     }
 
-    /** Returns null while the leader is unknown. */
+    /** Returns null, and refreshes the metadata, while the leader is unknown. */
     @Nullable
     Node findLeader(TopicPartition partition) {
-        return metadata.fetch().leaderFor(partition);
+        Node leader = metadata.fetch().leaderFor(partition);
+        if (leader == null) {
+            refreshMetadata();
+        }
+        return leader;
     }
 
     /** Returns the ID that {@code topic}, which has a leader, had at the first call. */

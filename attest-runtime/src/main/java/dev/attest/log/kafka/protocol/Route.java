@@ -27,11 +27,7 @@ public interface Route {
         @Override
         public @Nullable Node findBroker(BrokerConnections connections) {
             connections.addTopic(partition.topic());
-            Node leader = connections.findLeader(partition);
-            if (leader == null) {
-                connections.refreshMetadata();
-            }
-            return leader;
+            return connections.findLeader(partition);
         }
     }
 }

@@ -118,7 +118,8 @@ class BatchFilterTest {
     void smallLz4BatchOfAJavaProducerNeedsNoStream() {
         ByteBuffer batch = MemoryRecords.withRecords(Compression.lz4().build(), new SimpleRecord(new byte[1_000]))
                 .buffer();
-        ByteBuffer frame = batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD).slice();
+        ByteBuffer frame =
+                batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD).slice();
         assertThat(SmallLz4Frame.tryDecompress(frame, new byte[SmallLz4Frame.MAX_CONTENT_BYTES], 0))
                 .isGreaterThan(1_000);
     }
