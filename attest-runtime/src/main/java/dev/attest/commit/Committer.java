@@ -58,11 +58,6 @@ public final class Committer implements AutoCloseable {
         nextCommitMs = Long.MIN_VALUE;
     }
 
-    /** Returns the time before which no transaction starts, unless one is requested or the write buffer is full. */
-    public long getNextCommitMs() {
-        return nextCommitMs;
-    }
-
     /** Returns whether tasks must stop staging until the next transaction has started. */
     public boolean isFull() {
         return stagedBytes >= settings.writeBufferBytes();

@@ -23,9 +23,6 @@ public interface LogReader extends AutoCloseable {
      */
     Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup);
 
-    /** A hint that the caller needs no new records for {@code delayMs}, which can save requests. */
-    default void deferFetches(long delayMs) {}
-
     @Override
     void close();
 }

@@ -75,9 +75,6 @@ final class TaskLoop extends Loop implements TaskHost {
         stepTasks();
         slots.removeIf(this::handOver);
         pollCommitter();
-        if (committer.getNextCommitMs() > getNowMs()) {
-            inputReader.deferFetches(committer.getNextCommitMs() - getNowMs());
-        }
         publishOffsets();
         stalledSinceMs = committer.getStalledSinceMs();
         if (isClosing() && slots.stream().allMatch(slot -> slot.getTask().isClosed())) {

@@ -38,14 +38,6 @@ final class KafkaLogReader implements LogReader, Client {
     }
 
     @Override
-    public void deferFetches(long delayMs) {
-        Fetcher fetcher = activeFetcher;
-        if (fetcher != null) {
-            fetcher.deferFetches(delayMs);
-        }
-    }
-
-    @Override
     public void close() {
         isClosed = true;
         wakeFetcher();

@@ -65,7 +65,7 @@ final class BrokerFetcher {
     }
 
     /** Serves those of {@code demands} that a connection can take now, and returns the latest time of the next call. */
-    long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, long neededAtMs, long nowMs) {
+    long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, long nowMs) {
         List<Demand> withoutOffset = new ArrayList<>();
         List<Demand> behind = new ArrayList<>();
         List<Demand> atEnd = new ArrayList<>();
@@ -77,7 +77,7 @@ final class BrokerFetcher {
                     .add(demand);
         }
         long deadlineMs = Long.MAX_VALUE;
-        long delayMs = pacer.computeDelayMs(neededAtMs, nowMs);
+        long delayMs = pacer.computeDelayMs(nowMs);
         if (delayMs > 0 && !atEnd.isEmpty() && atEnd.stream().noneMatch(demand -> demand.cursor().isUrgent)) {
             deadlineMs = nowMs + delayMs;
             atEnd.clear();
@@ -188,7 +188,7 @@ final class BrokerFetcher {
         }
         long fetchedBytes = handler.handleFetch(demands, fetched);
         if (waitMs > 0) {
-            pacer.recordResponse(fetchedBytes, response.requestLatencyMs(), response.receivedTimeMs());
+            pacer.recordResponse(fetchedBytes, response.receivedTimeMs() - response.requestLatencyMs());
         }
         if (fetchedBytes == 0 && (waitMs == 0 || response.requestLatencyMs() < waitMs / 2)) {
             handler.delayUnserved(demands);

@@ -34,8 +34,6 @@ public final class Fetcher implements AutoCloseable {
     /** The handling of received responses, outside the network client, which would swallow exceptions. */
     private final Queue<Runnable> completions = new ArrayDeque<>();
 
-    private volatile long neededAtMs;
-
     /** {@code config} has the settings of a consumer. */
     public Fetcher(AbstractConfig config, FetchQueues queues) {
         this.queues = queues;
@@ -55,11 +53,6 @@ public final class Fetcher implements AutoCloseable {
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();
         }
-    }
-
-    /** Thread-safe. */
-    public void deferFetches(long delayMs) {
-        neededAtMs = BrokerConnections.getNowMs() + delayMs;
     }
 
     /** Thread-safe. */
@@ -102,8 +95,7 @@ public final class Fetcher implements AutoCloseable {
             int maxBytes = (int) Math.min(settings.maxBytes(), queues.getTotalLimitBytes() / (2L * brokers.size()));
             int shareBytes = (int) Math.min(settings.maxPartitionBytes(), queues.getShareBytes());
             deadlineMs = Math.min(
-                    deadlineMs,
-                    broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, neededAtMs, nowMs));
+                    deadlineMs, broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, nowMs));
         }
         return deadlineMs;
     }

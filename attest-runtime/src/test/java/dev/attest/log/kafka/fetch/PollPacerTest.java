@@ -9,27 +9,18 @@ class PollPacerTest {
 
     @Test
     void onlyASmallResponseDelaysTheNextFetch() {
-        assertThat(pacer.computeDelayMs(5_000, 1_000)).isZero();
-        pacer.recordResponse(999, 0, 1_000);
-        assertThat(pacer.computeDelayMs(0, 1_000)).isEqualTo(20);
+        assertThat(pacer.computeDelayMs(1_000)).isZero();
+        pacer.recordResponse(999, 1_000);
+        assertThat(pacer.computeDelayMs(1_003)).isEqualTo(17);
         for (long fetchedBytes : new long[] {0, 1_000}) {
-            pacer.recordResponse(fetchedBytes, 0, 1_000);
-            assertThat(pacer.computeDelayMs(5_000, 1_000)).isZero();
+            pacer.recordResponse(fetchedBytes, 1_000);
+            assertThat(pacer.computeDelayMs(1_003)).isZero();
         }
     }
 
     @Test
-    void deferredFetchLeavesAnIntervalAndTheResponseTimeBeforeItsRecordsAreNeeded() {
-        pacer.recordResponse(1, 7, 1_000);
-        assertThat(pacer.computeDelayMs(1_090, 1_000)).isEqualTo(90 - 20 - 7);
-        pacer.recordResponse(1, 7, 1_070);
-        assertThat(pacer.computeDelayMs(1_090, 1_070)).isEqualTo(20 + 20);
-    }
-
-    @Test
-    void delayIsBoundedForAnyDeadlineAndClock() {
-        pacer.recordResponse(1, 0, 1_000);
-        assertThat(pacer.computeDelayMs(60_000, 1_000)).isEqualTo(80);
-        assertThat(pacer.computeDelayMs(0, 500)).isZero();
+    void clockThatIsSetBackEndsTheDelay() {
+        pacer.recordResponse(1, 1_000);
+        assertThat(pacer.computeDelayMs(500)).isZero();
     }
 }
