@@ -9,13 +9,13 @@
 | Event | 12 brokers, before | After | 64 brokers, before | After |
 | --- | --- | --- | --- | --- |
 | First start over 20 s | 1.18, 2; 2,543 owner changes | 1.07, 2; 2,048 | 1.54, 2; 2,618 | 1.36, 2; 2,048 |
-| A tenth is down | 1.70, 4 | 1.23, 3 | 2.69, 7 | 2.00, 4 |
-| They are back | 1.38, 2; 152 tasks elsewhere | 1.12, 2; 3 | 1.74, 3; 118 | 1.58, 2; 35 |
+| A tenth is down | 1.70, 4 | 1.23, 3 | 2.69, 7 | 1.99, 3 |
+| They are back | 1.38, 2; 152 tasks elsewhere | 1.12, 2; 3 | 1.74, 3; 118 | 1.50, 2; 5 |
 | End of a rolling restart | 3.29, 8 | 1.10, 2 | | |
 | End of a full restart | 3.04, 8 | 1.10, 2 | | |
 | All leaders moved | waits 120 s | 1.36, 2; 88 s after the move | | |
 
-The last three rows and the figures for 64 brokers predate the separate stage for returns. Those runs hit their time limit, so with 64 brokers only a cluster of an eighth of the size went through all events. The changes were made together, except where the next section gives a gain.
+The last three rows predate the separate stage for returns. The full-size runs with 64 brokers hit their time limit, so with 64 brokers only a cluster of an eighth of the size went through all events. The changes were made together, except where the next section gives a gain.
 
 On real processes (3 brokers, 6 workers, 72 tasks, results checked), shuffling all leaders took every worker from 1 broker to 3. Within a minute, 41 moves had brought them to 1 or 2. Moving only the output's leaders caused the warning.
 
@@ -34,6 +34,8 @@ On real processes (3 brokers, 6 workers, 72 tasks, results checked), shuffling a
 | --- | --- | --- |
 | 100 workers, then 900, in simulation with handovers of 1 s: until balanced. Mainly the handover limit, now half the workers; measured before handovers were paced per target | 64.5 s | 10.4 s |
 | Deputies run the planner in advance, and `WorkerId` has plain `equals` and `hashCode`: from taking over to the first placement, 2,048 tasks, 8 real workers, three kills each, not alternated | 175-214 ms | 50-53 ms |
+
+One real scale-out from 2 to 24 workers on 4 saturated cores made 358 moves in 30 s, where 176 would do, probably because early arrivals took tasks that they had to pass on. The machine then stopped responding, so the run has no end state.
 
 Moving empty tasks without warming was not built: warming is not limited, so it would save one round of reports in all.
 
