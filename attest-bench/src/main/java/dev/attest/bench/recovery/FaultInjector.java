@@ -22,7 +22,7 @@ final class FaultInjector {
     private static final long LOOKBACK_MS = 500;
 
     /** The part of a rebuild in which the p99 is measured, unless a task returns sooner. */
-    private static final Duration REBUILD_OBSERVATION = Duration.ofSeconds(15);
+    private static final Duration REBUILD_OBSERVATION = Duration.ofSeconds(30);
     /** A move can show in the assignment this long after it began. */
     private static final long ASSIGNMENT_AGE_MS = 2_500;
 
@@ -59,9 +59,7 @@ final class FaultInjector {
             case KILL -> failWorker(chooseWorker(round, false), ChildProcess::kill, ChildProcess::start);
             case PAUSE -> pauseWorker(chooseWorker(round, false));
             case KILL_COORDINATOR -> failWorker(chooseWorker(round, true), ChildProcess::kill, ChildProcess::start);
-            case DESTROY ->
-                destroyWorker(
-                        chooseWorker(round, false), options.injectionCount - round <= options.completeRebuildCount);
+            case DESTROY -> destroyWorker(chooseWorker(round, false));
             case ROLLING_RESTART -> restartGracefully(round % WORKER_COUNT);
             case SCALE -> scaleOutAndIn();
             case KILL_BROKER -> killBroker(round % cluster.getBrokers().size());
@@ -110,32 +108,17 @@ final class FaultInjector {
     }
 
     /** The survivors and the replacement rebuild the lost copies while all tasks run. */
-    private void destroyWorker(int index, boolean isRebuildComplete) {
-        ChildProcess worker = deployment.getWorker(index);
-        Path directory = deployment.getStateDirectory(index);
-        Path oldDirectory = directory.resolveSibling("destroyed");
-        Host.deleteDirectory(oldDirectory);
-        worker.kill();
-        Host.moveDirectory(directory, oldDirectory);
+    private void destroyWorker(int index) {
+        deployment.getWorker(index).kill();
+        Host.deleteDirectory(deployment.getStateDirectory(index));
         job.waitUntilCaughtUp();
         results.accept("stall, s", getStallSeconds());
-        if (isRebuildComplete) {
-            Host.deleteDirectory(oldDirectory);
-        }
         long rebuildMs = System.currentTimeMillis();
-        worker.start();
+        deployment.getWorker(index).start();
         observeRebuild(Deployment.getWorkerName(index), rebuildMs);
-        if (!isRebuildComplete) {
-            worker.stop();
-            Host.deleteDirectory(directory);
-            Host.moveDirectory(oldDirectory, directory);
-            worker.start();
-        }
         assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.REBUILD_TIMEOUT);
-        if (isRebuildComplete) {
-            results.accept("longest wait during the hand-back, s", getStallSeconds());
-            results.accept("time until settled, s", (System.currentTimeMillis() - rebuildMs) / 1e3);
-        }
+        results.accept("longest wait during the hand-back, s", getStallSeconds());
+        results.accept("time until settled, s", (System.currentTimeMillis() - rebuildMs) / 1e3);
     }
 
     /** Reports the waits until the first task moves to {@code worker}, and sets {@link #startMs} to that time. */

@@ -10,13 +10,6 @@ final class RecoveryOptions {
             description = "Of each fault, at each rate (default: ${DEFAULT-VALUE}).")
     int injectionCount;
 
-    @Option(
-            names = "--complete-rebuilds",
-            paramLabel = "N",
-            description =
-                    "Only the last N injections of destroy wait for the whole rebuild. The others observe its start, and then put the old disk back (default: all).")
-    int completeRebuildCount = Integer.MAX_VALUE;
-
     @Option(names = "--cores-per-worker", defaultValue = "2", description = "Default: ${DEFAULT-VALUE}.")
     int coresPerWorker;
 

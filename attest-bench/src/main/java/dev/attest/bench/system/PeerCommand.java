@@ -21,7 +21,8 @@ final class PeerCommand {
         if (!Files.exists(jar)) {
             throw new IllegalArgumentException(jar + " is missing: run mvn package -DskipTests -Pflink");
         }
-        int heapMebibytes = 768 + 256 * spec.threadCount();
+        // The heap of an attest worker, which also holds its stores' memory.
+        int heapMebibytes = 800 + 400 * spec.threadCount();
         List<String> command = new ArrayList<>(List.of(
                 ChildProcess.getJavaExecutable(),
                 "-Xms" + heapMebibytes + "m",

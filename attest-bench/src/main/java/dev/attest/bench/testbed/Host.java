@@ -73,10 +73,6 @@ public final class Host {
         runCommand("sh", "-c", "kill -" + signal + " " + process.getHandle().pid());
     }
 
-    public static void moveDirectory(Path source, Path target) {
-        runCommand("mv", "-T", "--", source.toString(), target.toString());
-    }
-
     static String readStatusField(long processId, String name) {
         try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(processId), "status"))) {
             return lines.filter(line -> line.startsWith(name + ":"))
