@@ -87,6 +87,8 @@ public final class RecoveryCommand implements Callable<Integer> {
                 .max()
                 .orElseThrow();
         try (Testbed testbed = new Testbed(testbedOptions, brokerCount, workerCount * options.coresPerWorker)) {
+            // In a reused directory, the first broker to start leads all partitions.
+            new BrokerFailure(testbed.getCluster()).restoreBrokers();
             for (Layout layout : Layout.values()) {
                 for (SystemUnderTest system : systems) {
                     List<Fault> selected = faults.stream()
