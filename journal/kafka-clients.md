@@ -5,12 +5,9 @@ Figures come from a shared 32-core machine at a load average of 50 to 120, so th
 ## Appends are never retried
 
 A claim must be in the log at most once. An idempotent producer does not promise that: after a delivery timeout it raises
-its epoch and numbers its batches again. Appends therefore use `retries=0`, and the runtime tries again under a new key.
-Each topic has its own producer, since a broker answers one connection in order, and a barrier that waits for a dead
+its epoch and numbers its batches again. An append is therefore sent once, and the runtime tries again under a new key.
+Each topic has its own connections, since a broker answers one connection in order, and a barrier that waits for a dead
 follower would delay the heartbeats behind it.
-
-These producers can still make a broker with `auto.create.topics.enable=true` recreate an internal topic that someone
-deleted under running workers. The identity check then halts.
 
 ## A silent broker
 
@@ -39,7 +36,36 @@ operation succeeds again, with one of four brokers failing and a 2 s request tim
 - A timeout of 1 s would meet a one-second target for reads and appends. It was not taken: the consumer cannot lengthen
   its timeout, so a fetch that always takes longer would never complete.
 
+## One request loop, and a probe of the broker list
+
+The table above is from Kafka's own clients. Each waits out a request timeout on a silent broker, and has one metadata
+request in flight, which can go to that same broker. Appends, offset lookups, fences and checks now share the writer's
+connection class, in `RequestLoop`. After 500 ms without an expected response it asks for the broker list every 100 ms,
+from one more broker each time none answers. That request names no topics, so it is as cheap at 2,048 partitions as at
+one. When a broker leaves the list, its requests fail and the leaders are loaded again.
+
+Time from the election until the operation succeeds again, in ms. Both builds ran against the same faults: four kills and
+four pauses of one of three brokers, never the active controller, under light load.
+
+| Operation | Killed, before | Killed, now | Paused, before | Paused, now |
+| --- | --- | --- | --- | --- |
+| Append | 73–426 | 30–96 | 1,087–1,460 | 84–182 |
+| Read | 109–449 | 81–98 | 1,096–1,494 | 111–186 |
+| Offset lookup | 166–460 | 61–118 | 186–528 | 53–91 |
+| Commit | 73–649 | 123–188 | 112–1,966 | 593–2,695 |
+
+- A commit after a kill first took up to 650 ms here too: the writer waited 500 ms for a connection that had been refused.
+- One kill in three delayed appends and lookups by 1.1 s. That fits `replica.fetch.backoff.ms`, 1 s by default, for a
+  follower that asks the new leader too early; at 50 ms it did not recur in eight kills. `replica.fetch.wait.max.ms=100`
+  changed nothing.
+- A commit after a pause did not improve. The likely wait is between brokers, for their `request.timeout.ms` of 3 s (see
+  above). Lowering that was not tried, because followers use it too.
+- A worker has 26 threads instead of 33, and the clients other than readers and writer take 0.009 cores instead of 0.016.
+  With its only broker down it takes 0.06 cores; an earlier run of the released build took 0.16.
+
 ## Fetching
+
+This and the next section describe `KafkaConsumer`, which [a fetcher](fetcher.md) has since replaced.
 
 | Input fetch, 2,500 events/s, three brokers | Fetch thread, cores | Task thread, cores |
 | --- | --- | --- |
@@ -51,9 +77,6 @@ The cost follows the number of wakeups, not of records. 25 ms is kept because th
 because a consumer has one fetch in flight per broker: a new input cursor waits for the current fetch, the validation of
 its leader epoch and its own first fetch. That took 76–90 ms (median) beside an idle cursor. Changelog and control
 readers fetch from the first byte, so a barrier or a claim ends their wait.
-
-A fetcher on the protocol, like [the writer](transaction-writer.md), would remove most of that wait and perhaps half of
-the 300 ns per event that the consumer costs. It was not built: it would have to filter aborted transactions itself.
 
 ## Bounded memory
 
