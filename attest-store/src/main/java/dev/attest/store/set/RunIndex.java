@@ -11,6 +11,8 @@ final class RunIndex {
     /** A dictionary stays on disk unless it has at most one byte for this many entries. */
     private static final int MIN_ENTRIES_PER_DICTIONARY_BYTE = 8;
 
+    private static final ThreadLocal<byte[]> BLOCKS = ThreadLocal.withInitial(() -> new byte[2 * BlockFile.BLOCK_BYTES]);
+
     private final BlockFile file;
     private final RunLayout layout;
     private final int[] firstPrefixes;
@@ -68,7 +70,7 @@ final class RunIndex {
         }
         ByteReader input = dictionary != null
                 ? new ByteReader(dictionary, start, end)
-                : file.read(layout.getDictionaryStart() + start, end - start);
+                : file.read(layout.getDictionaryStart() + start, end - start, BLOCKS.get());
         for (int skipCount = keyCode % RunLayout.KEYS_PER_GROUP; skipCount > 0; skipCount--) {
             input.skip(input.readVarInt());
         }

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import org.jspecify.annotations.Nullable;
 import dev.attest.log.RecordSpan;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,13 +26,12 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 final class BatchEncoder {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
-    private static final int MIN_COMPRESSED_BYTES = 1 << 10;
 
     record Batch(int baseSequence, int recordCount, MemoryRecords records) {}
 
     private final Compression compression;
-    private final Map<String, Lz4FrameEncoder> lz4EncodersByTopic = new HashMap<>();
-    private ByteBuffer compressed = ByteBuffer.allocate(0);
+    private final Map<String, TopicCompressor> compressorsByTopic = new HashMap<>();
+    private ByteBuffer compressionBuffer = ByteBuffer.allocate(0);
     private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES).position(HEADER_BYTES);
 
     BatchEncoder(Compression compression) {
@@ -50,30 +50,14 @@ final class BatchEncoder {
         return encoder.batches;
     }
 
-    /** Writes the records to {@link #compressed}, after room for the header, and returns whether that saves a tenth. */
-    private boolean compressRecords(String topic, int recordCount) {
-        int recordBytes = buffer.position() - HEADER_BYTES;
-        if (compression.type() == CompressionType.NONE || recordBytes < MIN_COMPRESSED_BYTES) {
-            return false;
+    /** Returns room for the header and the compressed records, up to its position, or null. */
+    private @Nullable ByteBuffer compressRecords(String topic, int recordCount) {
+        if (compressionBuffer.capacity() < Lz4FrameEncoder.computeMaxBytes(buffer.capacity())) {
+            compressionBuffer = ByteBuffer.allocate(Lz4FrameEncoder.computeMaxBytes(buffer.capacity()));
         }
-        if (compressed.capacity() < HEADER_BYTES + Lz4FrameEncoder.computeMaxBytes(recordBytes)) {
-            compressed = ByteBuffer.allocate(Lz4FrameEncoder.computeMaxBytes(buffer.capacity()) + HEADER_BYTES);
-        }
-        compressed.clear().position(HEADER_BYTES);
-        if (compression.type() == CompressionType.LZ4) {
-            lz4EncodersByTopic
-                    .computeIfAbsent(topic, absent -> new Lz4FrameEncoder())
-                    .encodeFrame(buffer.array(), HEADER_BYTES, buffer.position(), recordCount, compressed);
-        } else {
-            ByteBufferOutputStream output = new ByteBufferOutputStream(compressed);
-            try (OutputStream compressor = compression.wrapForOutput(output, RecordBatch.CURRENT_MAGIC_VALUE)) {
-                compressor.write(buffer.array(), HEADER_BYTES, recordBytes);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            compressed = output.buffer();
-        }
-        return compressed.position() - HEADER_BYTES < recordBytes * 0.9;
+        return compressorsByTopic
+                .computeIfAbsent(topic, absent -> new TopicCompressor(compression))
+                .compressRecords(buffer.array(), HEADER_BYTES, buffer.position(), recordCount, compressionBuffer.clear().position(HEADER_BYTES));
     }
 
     private final class PartitionEncoder implements RecordSpan.Visitor {
@@ -123,8 +107,8 @@ final class BatchEncoder {
         }
 
         private void sealBatch() {
-            boolean isCompressed = compressRecords(topic, recordCount);
-            ByteBuffer content = isCompressed ? compressed : buffer;
+            ByteBuffer compressed = compressRecords(topic, recordCount);
+            ByteBuffer content = compressed != null ? compressed : buffer;
             ByteBuffer batch = ByteBuffer.wrap(Arrays.copyOf(content.array(), content.position()));
             DefaultRecordBatch.writeHeader(
                     batch,
@@ -132,7 +116,7 @@ final class BatchEncoder {
                     /* lastOffsetDelta= */ recordCount - 1,
                     batch.limit(),
                     RecordBatch.CURRENT_MAGIC_VALUE,
-                    isCompressed ? compression.type() : CompressionType.NONE,
+                    compressed != null ? compression.type() : CompressionType.NONE,
                     TimestampType.CREATE_TIME,
                     baseTimestampMs,
                     maxTimestampMs,

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import org.apache.kafka.common.Node;
 import dev.attest.log.PackedRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ public final class TransactionalProducer implements AutoCloseable {
     private final BatchSender sender;
     private final Set<TopicPartition> addedPartitions = new HashSet<>();
     private @Nullable ProducerEpoch epoch;
+    private long replicationNanos;
 
     /** {@code batchLimits} returns the {@code max.message.bytes} of a topic. */
     public TransactionalProducer(Map<String, Object> settings, ToIntFunction<String> batchLimits) {
@@ -65,6 +67,11 @@ public final class TransactionalProducer implements AutoCloseable {
         return config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
     }
 
+    /** Returns how long the coordinator took to replicate the last commit, which is also what {@link #begin} takes. */
+    public long getReplicationNanos() {
+        return replicationNanos;
+    }
+
     /** Begins the next transaction on {@code partitions}, for {@link #commit} to end. Returns false if none has a leader. */
     public boolean begin(Set<TopicPartition> partitions) throws InterruptedException {
         ProducerEpoch current = takeEpoch();
@@ -83,9 +90,13 @@ public final class TransactionalProducer implements AutoCloseable {
         ProducerEpoch current = takeEpoch();
         Map<TopicPartition, PartitionWrite> writes =
                 encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords)), current);
-        addPartitions(current, writes.keySet());
+        if (hasSeveralLeaders(writes.keySet())) {
+            addPartitions(current, writes.keySet());
+        }
         sender.sendAll(writes.values());
+        long startNanos = System.nanoTime();
         epoch = coordinator.commit(current);
+        replicationNanos = System.nanoTime() - startNanos;
         addedPartitions.clear();
         return new Offsets(
                 findLastOffsets(changelogRecords, writes),
@@ -104,9 +115,17 @@ public final class TransactionalProducer implements AutoCloseable {
         return current;
     }
 
+    private boolean hasSeveralLeaders(Set<TopicPartition> partitions) {
+        Set<@Nullable Node> leaders = new HashSet<>();
+        for (TopicPartition partition : partitions) {
+            leaders.add(connections.findLeader(partition));
+        }
+        return leaders.size() > 1;
+    }
+
     /**
      * A leader would add its partitions itself, but the coordinator replicates one addition at a time, so a transaction
-     * would wait for as many replications as it has leaders. Only partitions whose leader is unknown are left to that.
+     * would wait for as many replications as it has leaders. A partition whose leader is unknown is left to that.
      */
     private void addPartitions(ProducerEpoch transaction, Set<TopicPartition> partitions) throws InterruptedException {
         List<TopicPartition> missing = new ArrayList<>();
