@@ -75,3 +75,62 @@ At 2,500 events/s a worker used 0.20 cores in its first minute and 0.14 in its s
 default thresholds it used 0.22 and 0.13. The target, a third of the peer, is 0.06 to 0.11. The profile is flat: code that
 runs 10 to 40 times a second is compiled late or never. Fetching input is the largest part, at 0.037 cores for 40 requests
 a second. A longer `fetch.max.wait.ms` would cut that but add to every record's wait, so it stays at 25.
+
+## The second round, at 100 million IDs
+
+Each run starts from the same copy of a filled state and of its broker, and covers events 6 to 12 million. The load average
+was 35 to 77 on 32 cores, and one core was always about 10% slower than its neighbours. These are single runs whose results
+were not checked; only rows that ran side by side compare.
+
+| Build | Events/s | Task thread, ns | Commit thread | Fetch thread |
+| --- | --- | --- | --- | --- |
+| With `KafkaConsumer` | 194,000 and 208,000 | 2,220–2,300 | 670–690 | 650–690 |
+| Our fetcher, and input read by index | 291,000 and 301,000 | 1,900–1,990 | 550–580 | 130 |
+| The same, side by side with the next row | 308,000 | 1,890 | 530 | 130 |
+| Template compression, less allocation, and other changes of that half hour | 347,000 and 387,000 | 1,380–1,590 | 330–370 | 100–120 |
+
+Four more runs of that build or a later one gave 296,000 to 409,000. The slowest had 530 ns of compilation.
+
+### LZ4 from a template
+
+The library was already the native one. Most of its time goes to hashing positions inside IDs and numbers, which never
+match. On 191-byte results:
+
+| Compressor | ns per record | Bytes per record |
+| --- | --- | --- |
+| The library | 208 | 77 |
+| **Scan for each constant part, and match against the previous record** | **67** | **88** |
+| Also select the earlier record by the next four bytes, such as the same merchant | 179, beside 296 for the library | 85 |
+
+So brokers store 14% more of an output that arrives at 64 or more records per partition and transaction. Smaller batches,
+and records that the template compresses a fifth worse than the library, as in a retry storm, stay with the library. The
+first two versions reached only 108–114 bytes: a match that ran through the next anchor made the scan skip a record, and
+the most frequent word of a constant part was one that occurs twice per record.
+
+### Allocation
+
+A profile showed 1,960 bytes per event. Kafka's LZ4 stream and its growing output took 225, the result's array 204, the
+growth of commit sections 80, and the copy of empty headers 40. All four are now reused or sized in advance. Their gains
+were not timed separately.
+
+### Four threads
+
+| Collector and heap, one run each | Events/s | Collection per event, ns |
+| --- | --- | --- |
+| Serial, 1,200 MB | 1,004,000 | 173 |
+| Serial, 2,100 MB of which 1,200 young | 1,213,000 | 76 |
+| Parallel, the same sizes | 1,416,000 | 102, on four cores |
+| Parallel, 3,000 MB of which 750 young, with the later build | 1,289,000 | 334, on four cores |
+
+The last row's pauses reached 97 ms, probably because promotion touched 2 GB of new pages. The script gives four threads
+2,400 MB, and keeps the young generation at a quarter so that the stores' budget fits the old one whatever `-Xmx` is.
+
+### What did not help, and what remains
+
+- Lower inlining limits halved the compiler's time and cost up to 17% of the rate. A rare branch in a store discards the
+  whole compiled processor, 40 to 60 KB of code that takes about a second to compile, up to six times. Keeping the stores
+  from being inlined there was within the noise in one run, and is not adopted.
+- A duplicate that is on disk costs 4 to 11 µs: the block, a linear search of it, and often a read of the key dictionary.
+  That is the gap in a retry storm.
+- At 2,500 events/s a worker used 0.16 cores in its first minute: tasks 0.034, commits 0.029, compilers 0.026, fetches
+  0.021, and control 0.011. A request costs about 0.7 ms in code that is still interpreted.

@@ -60,3 +60,33 @@ session's partitions. Three brokers, 12 sessions of one task, alternating runs o
 
 That saves 11–15% of the brokers' CPU, but is not adopted. A session must be initialized before it claims a task, so its
 ID is fixed before its leaders are known, and following them would mean replacing the session and pausing its tasks.
+
+A second look kept that decision. A coordinator has one marker request in flight per broker, and a leader one request for
+adding partitions per coordinator, so all sessions of a broker would share one of each. That was read from the source, not
+measured.
+
+## One addition of partitions, ahead of the records
+
+**Problem.** With 160 workers whose transactions touched up to 13 brokers, the steady p99 was 670–810 ms. Under
+transaction version 2 each leader asks the coordinator to add its partitions. The coordinator replicates one addition at a
+time and answers the others with `CONCURRENT_TRANSACTIONS`, which the leaders retry every 2 ms (20 by default). So *k*
+leaders cost *k* serial replications, after two more for the predecessor's markers and completion.
+
+**Change.** The writer adds all partitions in one `AddPartitionsToTxn`, version 3, and the leaders' own requests then
+return without a write. That request marks the open transaction as version 0, which nothing reads: `EndTxn` and the
+timeout set the version again (checked in 4.2.2 and 4.4.0). A session whose partitions repeat sends it halfway through its
+idle time, and commits the transaction empty if no record follows within a second. The committer seals only when the
+addition is done, or one interval later. Three replications remain in a record's wait: the batch, the commit, the marker.
+
+Six brokers on six saturated cores, replication factor 3, 12 synthetic sessions of six tasks, three alternating pairs:
+
+| Leaders per transaction | Build | Commits/s (120) | Broker CPU per commit, ms | Wait p50, ms | Wait p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 6 | Before | 43, 34, 32 | 137, 167, 182 | 443, 559, 601 | 739, 938, 1,002 |
+| 6 | After | 73, 56, 57 | 79, 100, 100 | 185, 311, 298 | 318, 530, 535 |
+| 1 | Before | 119, 119, 113 | 41, 47, 49 | 95, 112, 151 | 179, 205, 291 |
+| 1 | After | 113, 108, 117 | 49, 50, 40 | 109, 124, 86 | 198, 236, 176 |
+
+With one leader there is no difference on that machine. The extra request cost a lightly loaded worker 0.009 cores, so it
+is now left out when the last commit request took less than a twentieth of the idle time and there is one leader. That
+rule came after the table. The three parts of the change were not timed separately.
