@@ -132,5 +132,10 @@ The last row's pauses reached 97 ms, probably because promotion touched 2 GB of 
   from being inlined there was within the noise in one run, and is not adopted.
 - A duplicate that is on disk costs 4 to 11 µs: the block, a linear search of it, and often a read of the key dictionary.
   That is the gap in a retry storm.
+- Reading a group's missing totals in one parallel batch gave 116,000 events/s against 132,000 without, in one pair with
+  9 million merchants and the state files dropped from the page cache in a loop. Files that small are probably cached again
+  at once, so this does not test totals larger than memory. The patch is in `experiments/batched-totals/`.
+- Batches of a topic that did not shrink by a tenth now suspend its compression for eight times their size. With
+  128-character IDs the library took 380 ns per event, presumably on the changelog. The gain was not measured.
 - At 2,500 events/s a worker used 0.16 cores in its first minute: tasks 0.034, commits 0.029, compilers 0.026, fetches
   0.021, and control 0.011. A request costs about 0.7 ms in code that is still interpreted.

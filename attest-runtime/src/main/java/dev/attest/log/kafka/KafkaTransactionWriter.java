@@ -102,7 +102,9 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         previousEndNanos = System.nanoTime();
         transactionCount++;
         // Beginning early costs a request, and a marker for each partition that is added in vain.
-        if (idleMs < getMaxIdleMs() && 20 * producer.getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs) && 4 * newPartitions.size() < previousOffsets.size()) {
+        if (idleMs < getMaxIdleMs()
+                && 20 * producer.getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
+                && 4 * newPartitions.size() < previousOffsets.size()) {
             isBeginPending = true;
             // Until its markers are written, the coordinator would refuse.
             startTimer(idleMs / 2, this::beginEarly);

@@ -11,7 +11,8 @@ final class RunIndex {
     /** A dictionary stays on disk unless it has at most one byte for this many entries. */
     private static final int MIN_ENTRIES_PER_DICTIONARY_BYTE = 8;
 
-    private static final ThreadLocal<byte[]> BLOCKS = ThreadLocal.withInitial(() -> new byte[2 * BlockFile.BLOCK_BYTES]);
+    private static final ThreadLocal<byte[]> BLOCKS =
+            ThreadLocal.withInitial(() -> new byte[2 * BlockFile.BLOCK_BYTES]);
 
     private final BlockFile file;
     private final RunLayout layout;

@@ -1,10 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
-import org.jspecify.annotations.Nullable;
 import dev.attest.log.RecordSpan;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,8 +14,8 @@ import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one partition's records of a transaction at a time, in one buffer that therefore stays in the CPU cache. */
 @SuppressWarnings("ByteBufferBackingArray") // Both buffers are whole arrays.
@@ -57,7 +53,12 @@ final class BatchEncoder {
         }
         return compressorsByTopic
                 .computeIfAbsent(topic, absent -> new TopicCompressor(compression))
-                .compressRecords(buffer.array(), HEADER_BYTES, buffer.position(), recordCount, compressionBuffer.clear().position(HEADER_BYTES));
+                .compressRecords(
+                        buffer.array(),
+                        HEADER_BYTES,
+                        buffer.position(),
+                        recordCount,
+                        compressionBuffer.clear().position(HEADER_BYTES));
     }
 
     private final class PartitionEncoder implements RecordSpan.Visitor {
