@@ -28,6 +28,19 @@ Wrong guess: that the round trips of the protocol were the cost. Between two war
 
 Two smaller changes landed with the first and were not timed alone. The old owner processes until its last transaction starts, which saves what is left of the transaction in flight. The new owner commits when it has caught up; it used to commit after its first slice, so that most of the backlog waited for the next interval.
 
+## Checked results
+
+From `attest bench recovery`, with 1 million IDs. The systems ran one after the other. Cells are medians in seconds, with the range.
+
+| Fault | Moved tasks | Other tasks | Released build: moved, other |
+| --- | --- | --- | --- |
+| Rolling restart, 2,500/s (n=6; released n=3) | 0.27 (0.24 to 0.32) | 0.25 (0.20 to 0.28) | 0.58 (0.53 to 0.62), 0.22 |
+| Rolling restart, 25,000/s (n=5; released n=3) | 0.55 (0.26 to 0.95) | 0.17 (0.16 to 0.18) | 1.14 (0.75 to 2.42), 0.19 |
+| Scale out, 2,500/s (n=3) | 0.42 (0.23 to 0.44) | 0.24 (0.24 to 0.29) | not measured |
+| Scale in, 2,500/s (n=3) | 0.25 (0.24 to 0.25) | 0.25 (0.25 to 0.26) | not measured |
+
+An earlier series at 25,000/s, on a build that deferred its fetches until shortly before each commit, gave 0.77 (0.51 to 1.02) and 0.30.
+
 ## The warm-up
 
 | Option | Why not, or why |

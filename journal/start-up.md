@@ -108,7 +108,11 @@ rotated over the cores. Identical runs differed by up to 2 times, so only large 
 | 2,500 events/s | 2.2, 2.8 | 1.9 (1.5–2.1, 9 runs) |
 | 25,000 events/s | 5.4 (1 run) | 2.75 (1.7–3.5, 9 runs) |
 
-These two columns were not measured alternately. Most of the gain at 25,000 events/s is the
+These two columns were not measured alternately. `attest bench recovery` ran both builds in turn with checked results, three
+restarts each: 2.44 (2.37–2.72) against 3.81 s (2.80–3.92) at 2,500 events/s, and 3.10 (3.01–4.12) against 4.52 s
+(4.28–4.90) at 25,000.
+
+Most of the gain at 25,000 events/s is the
 [fetcher's](kafka-clients.md): with it alone, three runs gave 2.8 to 3.7 s, and every task had input at once.
 
 | Change | Gain by itself |
