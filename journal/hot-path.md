@@ -91,10 +91,20 @@ were not checked; only rows that ran side by side compare.
 
 Four more runs of that build or a later one gave 296,000 to 409,000. The slowest had 530 ns of compilation.
 
+The last build against the released one, on events 5 to 10 million and with the cores exchanged:
+
+| Events/s | Released | Now |
+| --- | --- | --- |
+| One core, side by side | 304,000 and 317,000 | 410,000 and 364,000 |
+| One core, a slightly earlier build, with a cold page cache and Maven on the next core | 235,000 | 206,000 |
+| Four cores, in turn, over later events | 691,000 | 1,345,000 |
+
+The compiler still took 200 to 430 ns per event of the new one-core runs.
+
 ### LZ4 from a template
 
 The library was already the native one. Most of its time goes to hashing positions inside IDs and numbers, which never
-match. On 191-byte results:
+match. On synthetic 191-byte results:
 
 | Compressor | ns per record | Bytes per record |
 | --- | --- | --- |
