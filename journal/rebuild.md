@@ -55,6 +55,16 @@ of fixed work varied by a factor of 1.9. Times run from `exec` to the last verdi
 A quarter of the task and flush threads' samples are in code that C2 has not compiled yet. The deferred merges then cost
 another 1.4 s or more. No run was larger than this, and none had a quiet machine.
 
+Stalls under a load of 2,500 events/s, with all results checked. The two builds ran one after the other, not alternately.
+
+| Changelog | First release, s | Now, s |
+| --- | --- | --- |
+| 30 million IDs, 20 events per commit | 51.5 | 21.3, 22.6 |
+| 2 million IDs, 20 events per commit | 11.2–17.3 (3 runs) | 10.2–11.4 (3 runs) |
+| 15 million IDs, 2,000 events per commit | not run | 11.9, 12.9 |
+
+So about 10 s are fixed, nearly all of it CPU time of a new JVM, and each further ID takes about 400 ns.
+
 ### Skipping needs no new field
 
 A key-value store's manifest section already names its first applied commit. A rebuild sets that to the sweep's start
