@@ -12,10 +12,11 @@ Measured on a machine with a load of 30 to 55.
 | One worker at 25,000 events/s, one thread on two cores; broker and clients on one core | The thread used 54% of a core and did not settle in 150 s. In 6 of 14 stack samples it waited in `flush` or `commitTransaction`. The broker's core was saturated |
 | The same with two threads | 40% each. Settled after 100 s, with a p99 of 485 ms |
 | Three workers at 12,500 events/s, two threads on one core; three brokers and the clients on three cores | Workers at 60 to 80%, and the brokers saturated: each spent 26% of a core on requests, 18% on the log cleaner and 20% on its JIT compiler. After a kill, both survivors were at 100% |
+| Three workers at 8,333 events/s, one thread on one core: a third of the chosen setup | Settled, with a p99 of about 600 ms. Two kills stalled it for 10.0 and 9.4 s |
 
 A stream thread alternates between 100 ms of processing and a blocking commit. At 22 µs per event it keeps up with 25,000
-events/s only while a commit takes under 80 ms, and a failover adds half again. So the cause was ours: one thread, and too
-few cores for the brokers. **Wrong guesses:** the transaction timeout of 2 s (no log showed a timeout or a rebalance), and
+events/s only while a commit takes under 80 ms, and a failover adds half again. So the likely cause was ours: one thread, and
+too few cores for the brokers. **Wrong guesses:** the transaction timeout of 2 s (no log showed a timeout or a rebalance), and
 the scan for expired IDs (2 of the 14 samples).
 
 The limit for a prompt result now grows by 5% of the time waited, and a job that has not settled after 150 s gets its
