@@ -110,9 +110,10 @@ final class FaultInjector {
     /** The survivors and the replacement rebuild the lost copies while all tasks run. */
     private void destroyWorker(int index) {
         deployment.getWorker(index).kill();
-        Host.deleteDirectory(deployment.getStateDirectory(index));
         job.waitUntilCaughtUp();
         results.accept("stall, s", getStallSeconds());
+        // Deleting gigabytes during the failover would slow the disk that the survivors share.
+        Host.deleteDirectory(deployment.getStateDirectory(index));
         long rebuildMs = System.currentTimeMillis();
         deployment.getWorker(index).start();
         observeRebuild(Deployment.getWorkerName(index), rebuildMs);
