@@ -36,11 +36,14 @@ final class ClientSettings {
     }
 
     /**
-     * While no broker is reachable, an admin client queues a metadata request per {@code retry.backoff.ms} and visits
-     * the whole queue as often, so its CPU use grows with the inverse square of that setting.
+     * An admin client neither checks {@code request.timeout.ms} nor refreshes its broker list while it waits for a
+     * silent broker. The short {@code metadata.max.age.ms} makes it do both; that request names no topics.
+     *
+     * <p>While no broker is reachable, it queues a metadata request per {@code retry.backoff.ms} and visits the whole
+     * queue as often, so its CPU use grows with the inverse square of that setting.
      */
     Map<String, Object> createAdminSettings(String role) {
-        return createAdminSettings(role, Map.of("retry.backoff.ms", 100));
+        return createAdminSettings(role, Map.of("metadata.max.age.ms", 500, "retry.backoff.ms", 100));
     }
 
     /** Returns the admin settings for a request loop. */
