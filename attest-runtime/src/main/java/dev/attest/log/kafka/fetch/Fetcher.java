@@ -75,7 +75,7 @@ public final class Fetcher implements AutoCloseable {
             if (state.isInFlight) {
                 continue;
             }
-            if (state.retryAtMs > nowMs) {
+            if (!state.pollBackoff(nowMs)) {
                 deadlineMs = Math.min(deadlineMs, state.retryAtMs);
                 continue;
             }

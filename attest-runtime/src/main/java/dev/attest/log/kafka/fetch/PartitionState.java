@@ -44,6 +44,12 @@ final class PartitionState {
 
     int precedingEpoch;
 
+    /** Returns whether the backoff has ended. It stays ended, even if the wall clock {@code nowMs} is set back. */
+    boolean pollBackoff(long nowMs) {
+        retryAtMs = nowMs >= retryAtMs ? 0 : retryAtMs;
+        return retryAtMs == 0;
+    }
+
     /** Returns the position that a request names for a cursor at {@code position}. */
     InputPosition resolvePosition(InputPosition position) {
         if (position.offset() == LogReader.EARLIEST) {
