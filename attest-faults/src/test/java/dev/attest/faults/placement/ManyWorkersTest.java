@@ -2,17 +2,19 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Run it with {@code -Dattest.placement.workers=1000} for the full size, which takes about a minute. */
 class ManyWorkersTest {
     private static final int WORKER_COUNT = Integer.getInteger("attest.placement.workers", 250);
     private static final int TASK_COUNT = 2048 * WORKER_COUNT / 1000;
 
-    @Test
-    void startsAndFailsOver() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 12})
+    void startsAndFailsOver(int brokerCount) {
         ModelApplication application = new ModelApplication(1, TASK_COUNT, 1);
-        application.cluster.setLeaders(partition -> partition % 12);
+        application.cluster.setLeaders(partition -> partition % brokerCount);
         application.acquisitionMs = Integer.getInteger("attest.placement.acquisitionMs", 0);
         // A tenth of the workers starts early and gets all tasks, which is the worst case for the later ones.
         for (int i = 0; i < WORKER_COUNT / 10; i++) {

@@ -10,7 +10,6 @@ import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -50,11 +49,7 @@ class PlannerTest {
 
         assertThat(cluster.applyPlan().placements()).hasSameSizeAs(partitions);
 
-        List<WorkerId> owners = listOwners(cluster, partitions);
-        assertThat(owners).doesNotContain(victim.id);
-        assertThat(Set.copyOf(owners).size())
-                .as("a broker has 13 or 14 workers")
-                .isGreaterThanOrEqualTo(11);
+        assertThat(listOwners(cluster, partitions)).doesNotHaveDuplicates().doesNotContain(victim.id);
         assertThat(cluster.listAvailable()).allMatch(worker -> cluster.countLeaders(worker) <= 2);
         cluster.converge();
         assertThat(cluster.restoreCount)

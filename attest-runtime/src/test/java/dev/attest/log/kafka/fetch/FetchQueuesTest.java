@@ -24,22 +24,20 @@ import org.junit.jupiter.api.Test;
 
 class FetchQueuesTest {
     private static final int VALUE_BYTES = 10_000;
-    private static final int BACKLOG_RECORD_LIMIT = 30;
+    private static final int TOTAL_RECORD_LIMIT = 40;
 
     private long nowNanos;
     private final FetchQueues queues = new FetchQueues(
-            new FetchQueues.Limits(BACKLOG_RECORD_LIMIT * VALUE_BYTES * 4 / 3, Duration.ofMillis(200)),
-            () -> nowNanos,
-            () -> {});
+            new FetchQueues.Limits(TOTAL_RECORD_LIMIT * VALUE_BYTES, Duration.ofMillis(200)), () -> nowNanos, () -> {});
     private long fetchedCount;
 
     @Test
     void totalStaysBoundedWithManyCursorsThatNobodyPolls() {
         IntStream.range(0, 2_048).forEach(this::openCursor);
-        for (int i = 0; i < 1_000; i++) {
+        for (int i = 0; i < 10_000; i++) {
             fetchRecord();
         }
-        assertThat(fetchedCount).isBetween((long) BACKLOG_RECORD_LIMIT, BACKLOG_RECORD_LIMIT * 4L / 3);
+        assertThat(fetchedCount).isBetween(TOTAL_RECORD_LIMIT - 1L, (long) TOTAL_RECORD_LIMIT);
     }
 
     @Test
@@ -72,7 +70,7 @@ class FetchQueuesTest {
         List<QueueCursor> cursors =
                 IntStream.range(0, 40).mapToObj(this::openCursor).toList();
         long[] nextOffsets = new long[cursors.size()];
-        for (int step = 0; step < 50_000; step++) {
+        for (int step = 0; step < 200_000; step++) {
             nowNanos += 10_000_000;
             fetchRecord();
             int index = (int) (cursors.size() * Math.pow(random.nextDouble(), 3));
@@ -84,7 +82,7 @@ class FetchQueuesTest {
         assertThat(Arrays.stream(nextOffsets).min().orElseThrow()).isPositive();
         assertThat(fetchedCount)
                 .as("records fetched, with evicted ones")
-                .isGreaterThan(Arrays.stream(nextOffsets).sum() + 2 * BACKLOG_RECORD_LIMIT);
+                .isGreaterThan(Arrays.stream(nextOffsets).sum() + 2 * TOTAL_RECORD_LIMIT);
     }
 
     @Test
