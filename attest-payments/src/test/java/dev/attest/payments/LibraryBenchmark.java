@@ -27,6 +27,7 @@ import dev.attest.program.Program;
 import dev.attest.runtime.Clock;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectories;
@@ -153,6 +154,7 @@ public final class LibraryBenchmark {
         try (StateDirectory directory = StateDirectories.open(
                         new LocalFileSystem(), path, StoreOptions.forMemoryBudget(1 << 30), Runnable::run, random);
                 TaskStore store = directory.openTask(new TaskIdentity("cluster", new UUID(1, 1), 0))) {
+            store.setRole(CopyRole.OWNER);
             WriteBuffer buffer = store.openWriteBuffer(program.getStores());
             Execution execution = startExecution(program, buffer);
             long processingNs = 0;

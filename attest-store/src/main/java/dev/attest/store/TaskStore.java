@@ -26,7 +26,7 @@ public interface TaskStore extends AutoCloseable {
     /** Returns whether the store holds the whole state at its last commit: false during a rebuild, true when empty. */
     boolean isComplete();
 
-    /** The role is {@link CopyRole#STANDBY} at first. {@link #openWriteBuffer} makes it that of an owner. */
+    /** The role is {@link CopyRole#STANDBY} at first. */
     void setRole(CopyRole role);
 
     /** Returns whether lookups run at full speed. After opening, they read filters from disk until those are loaded. */

@@ -22,6 +22,7 @@ import dev.attest.program.Program;
 import dev.attest.runtime.Clock;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
@@ -123,6 +124,7 @@ final class SmallCommitFill {
                         scratch.resolve(changelog.toString()),
                         end.offset(),
                         end.leaderEpoch().orElse(0))) {
+            store.setRole(CopyRole.OWNER);
             WriteBuffer buffer = store.openWriteBuffer(program.getStores());
             Execution execution = program.startExecution(new ExecutionContext(
                     partition, buffer, InputProgress.INITIAL, input, description, Clock.SYSTEM, () -> {}));

@@ -3,6 +3,7 @@ package dev.attest.bench.store;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectory;
@@ -44,6 +45,7 @@ final class TaskDriver {
                 ? 0
                 : Objects.requireNonNull(last.header().progress().positions().get(TOPIC))
                         .offset();
+        store.setRole(CopyRole.OWNER);
         buffer = store.openWriteBuffer(List.of(SEEN));
     }
 

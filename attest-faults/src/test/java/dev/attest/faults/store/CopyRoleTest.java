@@ -56,6 +56,13 @@ class CopyRoleTest {
         assertThat(becomesWarm()).isTrue();
     }
 
+    @Test
+    void writeBufferOfAWarmUpDoesNotPromoteAStandby() {
+        neighbor.setRole(CopyRole.RECOVERING);
+        process.store.openWriteBuffer(ModelState.DEFINITIONS);
+        assertThat(becomesWarm()).isFalse();
+    }
+
     private boolean becomesWarm() {
         process.drainBackgroundWork();
         return process.store.isWarm();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
@@ -35,6 +36,7 @@ final class RandomWorkload {
         this.keyCount = keyCount;
         random = new SplittableRandom(seed);
         process.catchUp(log);
+        process.store.setRole(CopyRole.OWNER);
         buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS);
         sealedState = log.getLastState();
         current = sealedState.copy();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StateDirectories;
@@ -104,6 +105,7 @@ class StoreLifecycleTest {
                     .toList();
             long acceptedBytes = 0;
             for (TaskStore store : stores) {
+                store.setRole(CopyRole.OWNER);
                 WriteBuffer buffer = store.openWriteBuffer(List.of(TOTALS));
                 for (long key = 0; !store.isBackpressured(); key++) {
                     buffer.getKeyValueStore("totals")

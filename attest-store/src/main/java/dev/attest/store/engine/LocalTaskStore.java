@@ -152,7 +152,6 @@ final class LocalTaskStore implements TaskStore {
     public WriteBuffer openWriteBuffer(List<StoreDefinition> definitions) {
         requireComplete();
         dropBuffer();
-        setRole(role.isOwner() ? role : CopyRole.OWNER);
         runOrFail(() -> buffer = new TaskWriteBuffer(state, definitions));
         return Objects.requireNonNull(buffer);
     }

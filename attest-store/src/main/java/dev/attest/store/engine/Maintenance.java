@@ -102,7 +102,7 @@ final class Maintenance {
         if (role.isOwner() || (role == CopyRole.STANDBY && !isDeferred)) {
             startLoad();
         }
-        if (merge == null && (!isDeferred || isVerificationAwaited)) {
+        if (merge == null && (!isDeferred || (isVerificationAwaited && role.isOwner()))) {
             startMerge();
         }
         installJobs();
