@@ -62,6 +62,9 @@ four pauses of one of three brokers, never the active controller, under light lo
   above). Lowering that was not tried, because followers use it too.
 - A worker has 26 threads instead of 33, and the clients other than readers and writer take 0.009 cores instead of 0.016.
   With its only broker down it takes 0.06 cores; an earlier run of the released build took 0.16.
+- Those figures are without `metadata.max.age.ms=500` on the one admin client that remains, the marker repair's. Dropping
+  it was wrong: with one of three brokers paused, `listTransactions` first succeeded after 30.0 s instead of 3.5 s (one
+  run each). It is set again.
 
 ## Fetching
 
