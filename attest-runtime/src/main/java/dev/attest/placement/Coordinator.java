@@ -42,6 +42,7 @@ final class Coordinator {
     private final FailureDetector detector;
     private final LoadTracker loads;
     private final FormerOwners formerOwners;
+    private final RecoveryTracker recovery = new RecoveryTracker();
     private final StallDetector stalls;
     private final LeaderTracker leaders;
     private final PlacementWriter writer;
@@ -103,6 +104,9 @@ final class Coordinator {
                 plannedChangeCount = -1;
             } else if (placement.owner() != null && !task.isOwner(placement.owner())) {
                 LOGGER.info("Placing task {} on worker {}", placement.partition(), placement.owner());
+                if (placement.owner().directoryId().equals(formerOwners.findDirectoryId(placement.partition()))) {
+                    recovery.recordOutage(nowMs);
+                }
             }
         }
         // A plan costs time in proportion to the tasks; this interval keeps planning to a small share of a core.
@@ -152,6 +156,10 @@ final class Coordinator {
         // A worker that began to read heartbeats during an outage does not know of it, but hears of its stalls.
         boolean mayFollowOutage = detector.getLastOutageMs() > recentMs || detector.getObservedMs() < nowMs - recentMs;
         stalls.update(livePeers, hasBrokerFailed || mayFollowOutage, nowMs);
+        if (namedPeers.stream().anyMatch(peer -> peer.isDead)) {
+            recovery.recordOutage(nowMs);
+        }
+        recovery.update(livePeers, nowMs);
         List<Member> members = createMembers(namedPeers, nowMs);
         ClusterState.Start start = StartDetector.detectStart(context, detector, namedPeers, livePeers, nowMs);
         ClusterState.Scope scope = isBalanceDue && start == ClusterState.Start.COMPLETE && !hasBrokerFailed
@@ -164,7 +172,10 @@ final class Coordinator {
         if (detector.getObservedMs() < LoadTracker.WARM_UP_MS || nowMs - detector.getLastJoinMs() < timeoutMs) {
             return ClusterState.Scope.RETURN_TASKS;
         }
-        return leaders.isStable(nowMs) ? ClusterState.Scope.GROUP_BY_LEADER : ClusterState.Scope.BALANCE_LOAD;
+        ClusterState.Scope scope = recovery.getMaxScope(nowMs);
+        return scope == ClusterState.Scope.GROUP_BY_LEADER && !leaders.isStable(nowMs)
+                ? ClusterState.Scope.BALANCE_LOAD
+                : scope;
     }
 
     private List<Member> createMembers(Set<Peer> namedPeers, long nowMs) {

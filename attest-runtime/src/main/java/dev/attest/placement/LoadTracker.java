@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the owners' reports into task weights that change rarely. It measures the records that arrive, not those that
- * are processed, which a stall, the catch-up after it and a saturated worker would all distort.
+ * are processed, which a stall, the catch-up after it and a saturated worker would all distort. A new owner is
+ * measured once it has caught up.
  */
 final class LoadTracker {
     /** Long enough that a burst or an outage of a few seconds stays within {@link #DEADBAND}. */
@@ -30,8 +31,14 @@ final class LoadTracker {
 
     private static final long MIN_SAMPLE_INTERVAL_MS = 1_000;
 
-    /** {@code isLagKnown} is false for an owner's first report, which can precede its first fetch. */
-    private record Sample(WorkerId worker, long uptimeMs, long arrivedCount, boolean isLagKnown) {}
+    /** The input lag up to which a task has caught up. */
+    static final long MAX_CAUGHT_UP_LAG = 256;
+
+    /** A task that has not caught up after this long is overloaded, and is measured regardless. */
+    static final long MAX_CATCH_UP_MS = 60_000;
+
+    /** {@code firstUptimeMs} is that of the owner's first sample. An interval counts if it starts at a valid sample. */
+    private record Sample(WorkerId worker, long firstUptimeMs, long uptimeMs, long arrivedCount, boolean isValid) {}
 
     private final @Nullable Sample[] samples;
     private final double[] rates;
@@ -58,22 +65,27 @@ final class LoadTracker {
     private void addSample(CopyReport copy, Heartbeat heartbeat) {
         int partition = copy.partition();
         Sample previous = samples[partition];
-        boolean isSameOwner = previous != null && previous.worker().equals(heartbeat.worker());
-        Sample sample = new Sample(
-                heartbeat.worker(), heartbeat.uptimeMs(), copy.processedCount() + copy.inputLag(), isSameOwner);
-        if (previous == null || !isSameOwner) {
-            samples[partition] = sample;
+        long uptimeMs = heartbeat.uptimeMs();
+        long arrivedCount = copy.processedCount() + copy.inputLag();
+        if (previous == null || !previous.worker().equals(heartbeat.worker())) {
+            samples[partition] = new Sample(heartbeat.worker(), uptimeMs, uptimeMs, arrivedCount, false);
             return;
         }
-        double elapsedMs = (double) (sample.uptimeMs() - previous.uptimeMs());
-        if (elapsedMs >= MIN_SAMPLE_INTERVAL_MS) {
-            samples[partition] = sample;
-            if (previous.isLagKnown()) {
-                double rate = 1000.0 * (sample.arrivedCount() - previous.arrivedCount()) / elapsedMs;
-                measuredMs[partition] =
-                        Math.min(measuredMs[partition] + elapsedMs, Math.max(TIME_CONSTANT_MS, elapsedMs));
-                rates[partition] += (rate - rates[partition]) * elapsedMs / measuredMs[partition];
-            }
+        double elapsedMs = (double) (uptimeMs - previous.uptimeMs());
+        if (elapsedMs < MIN_SAMPLE_INTERVAL_MS) {
+            return;
+        }
+        long ownedMs = uptimeMs - previous.firstUptimeMs();
+        // The lag is reported as 0 until the first fetch returns, and then the whole backlog seems to arrive at once.
+        boolean isLagKnown = arrivedCount != previous.arrivedCount() || ownedMs >= WARM_UP_MS;
+        boolean isValid = previous.isValid()
+                || (isLagKnown && copy.inputLag() <= MAX_CAUGHT_UP_LAG)
+                || ownedMs >= MAX_CATCH_UP_MS;
+        samples[partition] = new Sample(heartbeat.worker(), previous.firstUptimeMs(), uptimeMs, arrivedCount, isValid);
+        if (previous.isValid()) {
+            double rate = 1000.0 * (arrivedCount - previous.arrivedCount()) / elapsedMs;
+            measuredMs[partition] = Math.min(measuredMs[partition] + elapsedMs, Math.max(TIME_CONSTANT_MS, elapsedMs));
+            rates[partition] += (rate - rates[partition]) * elapsedMs / measuredMs[partition];
         }
     }
 

@@ -27,12 +27,23 @@ class LoadTrackerTest {
 
     @Test
     void weighsTasksByArrivalRateEvenIfOneFallsBehind() {
-        for (long second = 0; second <= 6; second += 2) {
+        for (long second = 0; second <= LoadTracker.MAX_CATCH_UP_MS / 1_000 + 2; second += 2) {
             report(second, createCopy(0, 1_000 * second, 8_000 * second), createCopy(1, 1_000 * second, 0));
         }
 
         assertThat(tracker.getWeight(0)).isCloseTo(1.64, within(0.01));
         assertThat(tracker.getWeight(1)).isCloseTo(0.36, within(0.01));
+    }
+
+    @Test
+    void ignoresBacklogThatALateFirstFetchReveals() {
+        for (long second = 0; second <= 20; second += 2) {
+            long arrivedCount = second < 4 ? 0 : 20_000 + 1_000 * second;
+            long lag = second < 4 ? 0 : Math.max(0, 30_000 - 3_000 * second);
+            report(second, createCopy(0, arrivedCount - lag, lag), createCopy(1, 1_000 * second, 0));
+
+            assertThat(tracker.getWeight(0)).isEqualTo(1);
+        }
     }
 
     @Test

@@ -59,7 +59,7 @@ class GroupingTest {
         application.scheduler.runFor(2_000);
         checkGrouping("a tenth is down", 2.2, 5);
         victims.forEach(application::startSuccessor);
-        settle("a tenth is back");
+        settleAfterOutage("a tenth is back");
         checkOwners(owners);
 
         owners = listOwnerDirectories();
@@ -71,7 +71,7 @@ class GroupingTest {
             application.scheduler.runFor(500);
         }
         checkGrouping("end of a rolling restart", 2, 4);
-        settle("rolling restart");
+        settleAfterOutage("rolling restart");
         checkOwners(owners);
 
         owners = listOwnerDirectories();
@@ -83,7 +83,7 @@ class GroupingTest {
         application.scheduler.runFor(5_000 + START_SPREAD_MS / 2);
         application.waitUntilRunning();
         checkGrouping("end of a full restart", 2.1, 5);
-        settle("full restart");
+        settleAfterOutage("full restart");
         checkOwners(owners);
 
         Arrays.setAll(leaders, i -> leaders[i] == 0 ? 1 + random.nextInt(brokerCount - 1) : leaders[i]);
@@ -117,6 +117,12 @@ class GroupingTest {
                 .count();
         System.out.println("  tasks on another directory: " + changedCount);
         assertThat(changedCount).isLessThanOrEqualTo(TASK_COUNT / 20);
+    }
+
+    /** Outlasts the 30 s for which an outage delays new copies. */
+    private void settleAfterOutage(String event) {
+        application.scheduler.runFor(30_000);
+        settle(event);
     }
 
     /** Runs until no placement has been written for {@link #STILL_MS}. */

@@ -51,6 +51,12 @@ final class ModelApplication {
 
     long copyBytes;
 
+    /** Whether input accumulates while a task does not run. */
+    boolean hasBacklogs;
+
+    /** The time up to which each task has processed its input. */
+    final double[] inputTimesMs;
+
     private final Map<WorkerId, ModelWorker> workers = new LinkedHashMap<>();
     private final int standbyCount;
     private List<WorkerId> succession = List.of();
@@ -59,6 +65,7 @@ final class ModelApplication {
         this.taskCount = taskCount;
         this.standbyCount = standbyCount;
         rates = new double[taskCount];
+        inputTimesMs = new double[taskCount];
         placements = new Placement[taskCount];
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(scheduler);

@@ -38,6 +38,8 @@ final class ModelWorker extends Loop {
     static final long REBUILD_MS = 3_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long REPLAY_MS = 100;
+    private static final int MAX_FIRST_FETCH_MS = 3_000;
+    private static final int CATCH_UP_SPEED = 3;
     private static final long END_OFFSET = 100_000;
 
     private static final class Copy {
@@ -46,6 +48,8 @@ final class ModelWorker extends Loop {
         long acquiredMs;
         Claim claim;
         double processedCount;
+        long inputLag;
+        long firstFetchMs;
     }
 
     final WorkerId id;
@@ -54,6 +58,7 @@ final class ModelWorker extends Loop {
     /** The partitions with complete state; a restarted worker shares it. */
     final SortedSet<Integer> disk;
 
+    long rebuildMs = REBUILD_MS;
     boolean isLeaving;
     boolean canFence = true;
     long stalledSinceMs = Long.MAX_VALUE;
@@ -197,7 +202,7 @@ final class ModelWorker extends Loop {
         }
         if (copy.phase == PhaseName.CLOSED) {
             boolean isEmptyLog = !application.startedPartitions.contains(partition);
-            copy.readyMs = getNowMs() + (disk.contains(partition) || isEmptyLog ? REPLAY_MS : REBUILD_MS);
+            copy.readyMs = getNowMs() + (disk.contains(partition) || isEmptyLog ? REPLAY_MS : rebuildMs);
         }
         boolean isReady = hasReached(copy.readyMs);
         if (isReady && disk.add(partition) && application.startedPartitions.contains(partition)) {
@@ -222,22 +227,40 @@ final class ModelWorker extends Loop {
                     task.placement().offset());
             var unused = writer.append(copy.claim);
             copy.acquiredMs = getNowMs() + application.acquisitionMs;
+            boolean isCold = application.hasBacklogs && copy.processedCount == 0;
+            copy.firstFetchMs =
+                    copy.acquiredMs + (isCold ? scheduler.getRandom().nextInt(MAX_FIRST_FETCH_MS) : 0);
+            copy.inputLag = 0;
         }
         if (copy.claim == null) {
             copy.phase = isReady ? PhaseName.STANDBY : PhaseName.RESTORING;
         } else if (isReady && hasClaim && others.isEmpty() && hasReached(copy.acquiredMs)) {
             copy.phase = PhaseName.RUNNING;
-            copy.processedCount += application.rates[partition] * (getNowMs() - lastAdvanceMs) / 1000;
+            processInput(partition, copy);
             application.startedPartitions.add(partition);
         } else if (copy.phase != PhaseName.RUNNING) {
             copy.phase = PhaseName.ACQUIRING;
         }
     }
 
+    /** The input lag is 0 until the first fetch returns. */
+    private void processInput(int partition, Copy copy) {
+        if (getNowMs() < copy.firstFetchMs) {
+            return;
+        }
+        double ratePerMs = application.rates[partition] / 1000;
+        long elapsedMs = getNowMs() - lastAdvanceMs;
+        double backlogMs = application.hasBacklogs ? getNowMs() - application.inputTimesMs[partition] : elapsedMs;
+        double processedMs = Math.min(backlogMs, (double) CATCH_UP_SPEED * elapsedMs);
+        application.inputTimesMs[partition] = getNowMs() - backlogMs + processedMs;
+        copy.processedCount += ratePerMs * processedMs;
+        copy.inputLag = (long) (ratePerMs * (backlogMs - processedMs));
+    }
+
     private WorkerReport createReport() {
         List<CopyReport> reports = new ArrayList<>();
         copies.forEach((partition, copy) -> {
-            long lag = END_OFFSET * Math.max(0, copy.readyMs - getNowMs()) / REBUILD_MS;
+            long lag = END_OFFSET * Math.max(0, copy.readyMs - getNowMs()) / rebuildMs;
             long offset = copy.phase != PhaseName.CLOSED ? END_OFFSET - lag : disk.contains(partition) ? 0 : -1;
             Verdict verdict = lag > 0 && !disk.contains(partition) && application.startedPartitions.contains(partition)
                     ? new Verdict(Verdict.Kind.REBUILD, "")
@@ -247,7 +270,7 @@ final class ModelWorker extends Loop {
                     copy.phase,
                     offset,
                     lag,
-                    0,
+                    copy.phase == PhaseName.RUNNING ? copy.inputLag : 0,
                     verdict,
                     false,
                     (long) copy.processedCount,

@@ -28,7 +28,15 @@ public record ClusterState(
         REPAIR,
         /** Tasks go back to restarted workers, which needs neither weights nor a pause between joins. */
         RETURN_TASKS,
+        /** Workers that have fewer copies than their share of the tasks take tasks. */
+        FILL_NEW_WORKERS,
+        /** Other workers take tasks too, but only those of which they have a copy. */
+        SWAP_ROLES,
         BALANCE_LOAD,
-        GROUP_BY_LEADER
+        GROUP_BY_LEADER;
+
+        public boolean includes(Scope other) {
+            return compareTo(other) >= 0;
+        }
     }
 }

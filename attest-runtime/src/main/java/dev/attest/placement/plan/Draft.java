@@ -33,7 +33,7 @@ final class Draft {
     private final Map<UUID, DraftWorker> candidatesByDirectory = new HashMap<>();
     private final SortedMap<Integer, LeaderGroup> groupsByLeader = new TreeMap<>();
     private final boolean hasZones;
-    private final double standbysPerThread;
+    private final double tasksPerThread;
 
     Draft(ClusterState state) {
         this.state = state;
@@ -47,7 +47,7 @@ final class Draft {
         int threadCount = candidates.stream()
                 .mapToInt(worker -> worker.member.threadCount())
                 .sum();
-        standbysPerThread = (double) tasks.size() * state.standbyCount() / Math.max(1, threadCount);
+        tasksPerThread = (double) tasks.size() / Math.max(1, threadCount);
     }
 
     private void addWorker(Member member) {
@@ -114,8 +114,13 @@ final class Draft {
         return hasZones;
     }
 
-    double getStandbysPerThread() {
-        return standbysPerThread;
+    /** Returns how many tasks {@code worker} would own if all were spread evenly by count. */
+    double getTaskShare(DraftWorker worker) {
+        return tasksPerThread * worker.member.threadCount();
+    }
+
+    double getStandbyShare(DraftWorker worker) {
+        return getTaskShare(worker) * state.standbyCount();
     }
 
     boolean isStarting() {

@@ -1,5 +1,6 @@
 package dev.attest.placement.plan;
 
+import dev.attest.placement.plan.ClusterState.Scope;
 import dev.attest.task.PhaseName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,18 +40,21 @@ final class LoadBalancer {
         LoadBalancer balancer = new LoadBalancer(draft);
         draft.tasks.forEach(balancer::returnToFormerOwner);
         // Copying state to cover for a worker that is about to return would be wasted.
-        if (draft.state.scope() != ClusterState.Scope.RETURN_TASKS && !draft.isWorkerAway()) {
+        if (draft.state.scope().includes(Scope.FILL_NEW_WORKERS) && !draft.isWorkerAway()) {
             balancer.fillReceivers();
         }
     }
 
     private void returnToFormerOwner(DraftTask task) {
         DraftWorker receiver = draft.findFormerOwner(task);
+        // After an outage, any placement that balancing would leave alone is restored, since its standbys exist.
+        double threshold = draft.state.scope().includes(Scope.SWAP_ROLES) ? 1 : MOVE_THRESHOLD;
         if (receiver != null
                 && receiver.getStatus() == Member.Status.AVAILABLE
                 && isOffered(task)
+                && !isShortOfCopies(getDonor(task))
                 && receiver.canRun(task)
-                && receiver.getUtilization(task.state.weight())
+                && threshold * receiver.getUtilization(task.state.weight())
                         <= getDonor(task).getUtilization(0) + ROUNDING_ERROR) {
             if (task.canMoveTo(receiver)) {
                 task.moveTo(receiver);
@@ -88,9 +92,19 @@ final class LoadBalancer {
         Map<Integer, Double> maxLoads = new HashMap<>();
         List<DraftWorker> receivers = new ArrayList<>(draft.listAvailable());
         receivers.removeIf(worker -> waitingWorkers.contains(worker)
+                || !(draft.state.scope().includes(Scope.SWAP_ROLES) || mayBuildCopy(worker))
                 || (!worker.hasRestoreBudget() && worker.standbyCount == 0)
                 || worker.load > maxLoads.computeIfAbsent(worker.member.threadCount(), this::computeMaxReceiverLoad));
         return receivers;
+    }
+
+    private boolean mayBuildCopy(DraftWorker worker) {
+        return draft.state.scope().includes(Scope.BALANCE_LOAD) || isShortOfCopies(worker);
+    }
+
+    /** Returns whether {@code worker} cannot reach its share of the tasks without further copies, as a new one. */
+    private boolean isShortOfCopies(DraftWorker worker) {
+        return Math.max(worker.copiedTasks.size(), worker.tasks.size()) + 1 <= draft.getTaskShare(worker);
     }
 
     private double computeMaxReceiverLoad(int threadCount) {
@@ -130,8 +144,11 @@ final class LoadBalancer {
 
     private @Nullable DraftTask findBestTask(DraftWorker receiver, Collection<DraftTask> tasks) {
         visitCount += tasks.size();
-        Predicate<DraftTask> isAllowed = task ->
-                receiver.load <= computeMaxReceiverLoad(task, receiver.member.threadCount()) && receiver.canRun(task);
+        boolean mayBuildCopy = mayBuildCopy(receiver);
+        Predicate<DraftTask> isAllowed = task -> receiver.load
+                        <= computeMaxReceiverLoad(task, receiver.member.threadCount())
+                && receiver.canRun(task)
+                && (mayBuildCopy || (draft.state.scope().includes(Scope.SWAP_ROLES) && receiver.getOffset(task) >= 0));
         return tasks.stream().filter(isAllowed).min(createOrder(receiver)).orElse(null);
     }
 

@@ -127,7 +127,7 @@ final class OwnerSelector {
                 && (copy.changelogLag() > DraftTask.MAX_CAUGHT_UP_LAG || isRebuilding(copy));
     }
 
-    private static boolean isRebuilding(@Nullable CopyReport copy) {
+    static boolean isRebuilding(@Nullable CopyReport copy) {
         return copy != null && copy.verdict() != null && copy.verdict().kind() == Verdict.Kind.REBUILD;
     }
 

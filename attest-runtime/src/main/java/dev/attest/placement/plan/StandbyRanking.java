@@ -49,7 +49,7 @@ final class StandbyRanking {
     /** Returns the sum of the worker's drawbacks. Each outweighs all smaller ones. */
     int computePenalty(DraftWorker worker) {
         int otherCount = worker.standbyCount - (task.standbys.contains(worker) ? 1 : 0);
-        double maxCount = MAX_SHARE * draft.getStandbysPerThread() * worker.member.threadCount();
+        double maxCount = MAX_SHARE * draft.getStandbyShare(worker);
         return (draft.hasZones() && worker.sharesZone(owner) ? SAME_ZONE : 0)
                 + (otherCount > maxCount ? OVERFULL : 0)
                 + (inheritedCounts.getOrDefault(worker, 0) >= maxInheritedCount ? CONCENTRATED : 0)
@@ -64,8 +64,10 @@ final class StandbyRanking {
                         && !task.isPlacedOn(worker)
                         && worker.canRun(task))
                 .min(Comparator.comparingInt(this::computePenalty)
-                        .thenComparing(worker -> !worker.hasRestoreBudget())
                         .thenComparing(worker -> worker.getOffset(task) < 0)
+                        // Otherwise the workers that restore fastest would take the share of a slow one.
+                        .thenComparing(worker -> worker.standbyCount >= draft.getStandbyShare(worker))
+                        .thenComparing(worker -> !worker.hasRestoreBudget())
                         .thenComparingInt(worker -> inheritedCounts.getOrDefault(worker, 0))
                         .thenComparingDouble(worker -> worker.getStandbyUtilization(1)))
                 .orElse(null);

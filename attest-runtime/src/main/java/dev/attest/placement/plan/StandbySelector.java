@@ -50,6 +50,37 @@ final class StandbySelector {
         }
     }
 
+    /** Uses a copy on a disk that has returned instead of a standby that is missing or still being rebuilt. */
+    void reuseReturnedCopies() {
+        for (DraftTask task : draft.tasks) {
+            DraftWorker owner = task.owner;
+            if (owner == null || !task.isMovable()) {
+                continue;
+            }
+            for (DraftWorker holder : task.holders) {
+                // A copy reports offset 0 only until it is opened, so each is tried once.
+                if (holder.getStatus() == Member.Status.AVAILABLE
+                        && !task.isPlacedOn(holder)
+                        && holder.getOffset(task) == 0
+                        && !OwnerSelector.isRebuilding(holder.getCopy(task))
+                        && !(draft.hasZones() && holder.sharesZone(owner))) {
+                    reuseCopy(task, holder);
+                }
+            }
+        }
+    }
+
+    private void reuseCopy(DraftTask task, DraftWorker holder) {
+        task.standbys.stream()
+                .filter(standby -> standby.hasPhase(task, PhaseName.RESTORING)
+                        && OwnerSelector.isRebuilding(standby.getCopy(task)))
+                .findFirst()
+                .ifPresent(task::removeStandby);
+        if (task.standbys.size() < draft.state.standbyCount()) {
+            task.addStandby(holder);
+        }
+    }
+
     void addMissingStandbys() {
         if (draft.isStarting() || draft.hasMember(Member.Status.PENDING)) {
             return;

@@ -10,6 +10,7 @@ import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -37,6 +38,13 @@ class PlannerTest {
         for (Worker worker : cluster.listAvailable()) {
             assertThat(cluster.listTasks(worker)).hasSizeBetween(12, 13);
             assertThat(cluster.countLeaders(worker)).isLessThanOrEqualTo(2);
+            assertThat(cluster.listTasks(worker).stream()
+                            .collect(Collectors.groupingBy(
+                                    partition -> cluster.placements[partition].standbys(), Collectors.counting()))
+                            .values())
+                    .as("the tasks that each standby would inherit")
+                    .hasSizeGreaterThanOrEqualTo(11)
+                    .allMatch(count -> count <= 2);
         }
     }
 
