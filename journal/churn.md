@@ -27,6 +27,7 @@ In the traced runs, the remaining optional copies were standby relocations after
 - **`RecoveryTracker` widens the planner's scope in steps:** returns and new workers, then swaps between existing copies, then everything. The catch-up counts for at most 60 s, so an overloaded cluster is still balanced.
 - **A new worker is one with fewer copies than its share of the tasks.** That needs no memory, so it survives a change of coordinator. A worker that joins during a catch-up runs 8 tasks after 12 s in six of seven seeds and after 33 s in one; before, seed 1 took 22 s.
 - **Small copies are not delayed.**
+- **A task whose known lag grows is measured at once.** Waiting for its catch-up left an overloaded task unweighed for 60 s instead of 6. The table above predates this rule.
 
 | Choice of a standby, one slow worker of six | Relocations | Standbys per worker |
 | --- | --- | --- |

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the owners' reports into task weights that change rarely. It measures the records that arrive, not those that
  * are processed, which a stall, the catch-up after it and a saturated worker would all distort. A new owner is
- * measured once it has caught up.
+ * measured once it has caught up or is falling behind.
  */
 final class LoadTracker {
     /** Long enough that a burst or an outage of a few seconds stays within {@link #DEADBAND}. */
@@ -37,8 +37,11 @@ final class LoadTracker {
     /** A task that has not caught up after this long is overloaded, and is measured regardless. */
     static final long MAX_CATCH_UP_MS = 60_000;
 
+    private static final long UNKNOWN_LAG = Long.MAX_VALUE;
+
     /** {@code firstUptimeMs} is that of the owner's first sample. An interval counts if it starts at a valid sample. */
-    private record Sample(WorkerId worker, long firstUptimeMs, long uptimeMs, long arrivedCount, boolean isValid) {}
+    private record Sample(
+            WorkerId worker, long firstUptimeMs, long uptimeMs, long arrivedCount, long inputLag, boolean isValid) {}
 
     private final @Nullable Sample[] samples;
     private final double[] rates;
@@ -68,7 +71,7 @@ final class LoadTracker {
         long uptimeMs = heartbeat.uptimeMs();
         long arrivedCount = copy.processedCount() + copy.inputLag();
         if (previous == null || !previous.worker().equals(heartbeat.worker())) {
-            samples[partition] = new Sample(heartbeat.worker(), uptimeMs, uptimeMs, arrivedCount, false);
+            samples[partition] = new Sample(heartbeat.worker(), uptimeMs, uptimeMs, arrivedCount, UNKNOWN_LAG, false);
             return;
         }
         double elapsedMs = (double) (uptimeMs - previous.uptimeMs());
@@ -78,10 +81,13 @@ final class LoadTracker {
         long ownedMs = uptimeMs - previous.firstUptimeMs();
         // The lag is reported as 0 until the first fetch returns, and then the whole backlog seems to arrive at once.
         boolean isLagKnown = arrivedCount != previous.arrivedCount() || ownedMs >= WARM_UP_MS;
+        long inputLag = isLagKnown ? copy.inputLag() : UNKNOWN_LAG;
         boolean isValid = previous.isValid()
-                || (isLagKnown && copy.inputLag() <= MAX_CAUGHT_UP_LAG)
+                || inputLag <= MAX_CAUGHT_UP_LAG
+                || copy.inputLag() > previous.inputLag()
                 || ownedMs >= MAX_CATCH_UP_MS;
-        samples[partition] = new Sample(heartbeat.worker(), previous.firstUptimeMs(), uptimeMs, arrivedCount, isValid);
+        samples[partition] =
+                new Sample(heartbeat.worker(), previous.firstUptimeMs(), uptimeMs, arrivedCount, inputLag, isValid);
         if (previous.isValid()) {
             double rate = 1000.0 * (arrivedCount - previous.arrivedCount()) / elapsedMs;
             measuredMs[partition] = Math.min(measuredMs[partition] + elapsedMs, Math.max(TIME_CONSTANT_MS, elapsedMs));

@@ -27,7 +27,7 @@ class LoadTrackerTest {
 
     @Test
     void weighsTasksByArrivalRateEvenIfOneFallsBehind() {
-        for (long second = 0; second <= LoadTracker.MAX_CATCH_UP_MS / 1_000 + 2; second += 2) {
+        for (long second = 0; second <= 6; second += 2) {
             report(second, createCopy(0, 1_000 * second, 8_000 * second), createCopy(1, 1_000 * second, 0));
         }
 
