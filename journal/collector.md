@@ -29,3 +29,14 @@ those faults to the allocating thread.
 
 **Remaining risk.** Filters below 1 MB, as on a worker with hundreds of tasks, are still promoted in a pause, up to
 240 MB at once. `-XX:+AlwaysPreTouch` would prevent the faults, but adds them to every restart.
+
+## Wrong guess: that native memory grows
+
+Three backlog runs with 100 million IDs on one core peaked at 1,385, 1,836 and 2,355 MB resident, and took 5.5–8.1 µs per
+event. Direct buffers and malloc arenas were suspected. The workers' command lines showed the cause: they inherited the
+`JAVA_OPTS` of the benchmark's own JVM, `-Xmx2g -XX:+UseG1GC -XX:MaxGCPauseMillis=20`, which override the launcher's heap
+size and collector. A heap of 2,147 MB and the usual 150–200 MB outside it account for the highest peak. The peers
+ignore the variable.
+
+`./attest bench` now removes `JAVA_OPTS` from the environment of its JVM. To measure workers with other options, give
+`--launcher` a script that sets them. G1's share of the CPU time in those runs was not measured separately.
