@@ -59,8 +59,7 @@ class GroupingTest {
         application.scheduler.runFor(2_000);
         checkGrouping("a tenth is down", 2.2, 5);
         victims.forEach(application::startSuccessor);
-        settleAfterOutage("a tenth is back");
-        checkOwners(owners);
+        checkAfterOutage("a tenth is back", owners);
 
         owners = listOwnerDirectories();
         for (ModelWorker worker : shuffleWorkers()) {
@@ -71,8 +70,7 @@ class GroupingTest {
             application.scheduler.runFor(500);
         }
         checkGrouping("end of a rolling restart", 2, 4);
-        settleAfterOutage("rolling restart");
-        checkOwners(owners);
+        checkAfterOutage("rolling restart", owners);
 
         owners = listOwnerDirectories();
         for (ModelWorker worker : application.listLiveWorkers()) {
@@ -83,8 +81,7 @@ class GroupingTest {
         application.scheduler.runFor(5_000 + START_SPREAD_MS / 2);
         application.waitUntilRunning();
         checkGrouping("end of a full restart", 2.1, 5);
-        settleAfterOutage("full restart");
-        checkOwners(owners);
+        checkAfterOutage("full restart", owners);
 
         Arrays.setAll(leaders, i -> leaders[i] == 0 ? 1 + random.nextInt(brokerCount - 1) : leaders[i]);
         application.scheduler.runFor(35_000);
@@ -119,10 +116,13 @@ class GroupingTest {
         assertThat(changedCount).isLessThanOrEqualTo(TASK_COUNT / 20);
     }
 
-    /** Outlasts the 30 s for which an outage delays new copies. */
-    private void settleAfterOutage(String event) {
-        application.scheduler.runFor(30_000);
+    /** Checks once the workers are back, and again after the 30 s for which an outage delays new copies. */
+    private void checkAfterOutage(String event, List<UUID> expectedOwners) {
         settle(event);
+        checkOwners(expectedOwners);
+        application.scheduler.runFor(30_000 - STILL_MS);
+        settle(event + ", with new copies");
+        checkOwners(expectedOwners);
     }
 
     /** Runs until no placement has been written for {@link #STILL_MS}. */
