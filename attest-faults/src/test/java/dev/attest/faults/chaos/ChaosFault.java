@@ -1,5 +1,8 @@
 package dev.attest.faults.chaos;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** The faults of {@link ChaosIT}. None damages the log or a file that a worker keeps. */
 enum ChaosFault {
     KILL_WORKER(Target.WORKER),
@@ -26,7 +29,18 @@ enum ChaosFault {
     PAUSE_BROKER(Target.BROKER),
     /** Neither clients nor replicas reach the broker, but the controller does, so it keeps its leaderships. */
     CUT_OFF_BROKER(Target.BROKER),
-    KILL_ALL_BROKERS(Target.BROKER);
+    KILL_ALL_BROKERS(Target.BROKER),
+    // Only an extended run injects the remaining faults.
+    RESTORE_OLD_DISK(Target.WORKER),
+    KILL_DURING_REBUILD(Target.WORKER),
+    /** Every task is rebuilt from the changelog. */
+    LOSE_ALL_DISKS(Target.ALL_WORKERS),
+    DROP_ADD_PARTITIONS_REQUEST(Target.REQUEST),
+    DROP_ADD_PARTITIONS_RESPONSE(Target.REQUEST),
+    DELAY_ADD_PARTITIONS(Target.REQUEST),
+    DROP_FETCH_RESPONSES(Target.REQUEST),
+    /** A broker returns without its partitions the first time, and after that with those that it lost last. */
+    REPLACE_BROKER_DISK(Target.BROKER);
 
     enum Target {
         WORKER,
@@ -40,5 +54,9 @@ enum ChaosFault {
 
     ChaosFault(Target target) {
         this.target = target;
+    }
+
+    static Set<ChaosFault> selectFaults(boolean isExtended) {
+        return isExtended ? EnumSet.allOf(ChaosFault.class) : EnumSet.range(KILL_WORKER, KILL_ALL_BROKERS);
     }
 }

@@ -18,7 +18,6 @@ import dev.attest.harness.load.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +35,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Injects every {@link ChaosFault} once per round, up to three at a time, under load, and checks the recorded history
+ * Injects each selected {@link ChaosFault} once per round, up to three at a time, under load, and checks the recorded history
  * against each promise. The seed fixes the order, targets and durations of the faults, but not the processes' timing.
  */
 class ChaosIT {
@@ -44,11 +43,12 @@ class ChaosIT {
 
     private static final long SEED = Long.getLong("chaos.seed", 1);
     private static final int ROUND_COUNT = Integer.getInteger("chaos.rounds", 1);
-    private static final int EVENTS_PER_SECOND = Integer.getInteger("chaos.rate", 2_000);
+    static final int EVENTS_PER_SECOND = Integer.getInteger("chaos.rate", 2_000);
     private static final boolean USES_LATEST_BROKERS = Boolean.getBoolean("chaos.latestBrokers");
-    private static final int WORKER_COUNT = 3;
-    private static final int PARTITION_COUNT = 9;
-    private static final Workload WORKLOAD = Workload.DEFAULT
+    private static final boolean IS_EXTENDED = Boolean.getBoolean("chaos.extended");
+    static final int WORKER_COUNT = 3;
+    static final int PARTITION_COUNT = 9;
+    static final Workload WORKLOAD = Workload.DEFAULT
             .withSeed(SEED)
             .withDuplicateShare(0.05)
             .withMalformedShare(0.01)
@@ -103,7 +103,7 @@ class ChaosIT {
 
     /** Two threads inject the faults of workers and requests, and a third those of brokers. */
     private static void runRound(FaultInjector injector, RecordingReader reader, Random random) throws Exception {
-        List<ChaosFault> faults = new ArrayList<>(Arrays.asList(ChaosFault.values()));
+        List<ChaosFault> faults = new ArrayList<>(ChaosFault.selectFaults(IS_EXTENDED));
         Collections.shuffle(faults, random);
         Queue<Callable<Void>> brokerFaults = new ConcurrentLinkedQueue<>();
         Queue<Callable<Void>> otherFaults = new ConcurrentLinkedQueue<>();
@@ -141,7 +141,7 @@ class ChaosIT {
     }
 
     /** Promises 1 and 2. {@code finalResults} is what a reader that starts after all faults receives. */
-    private static void checkClientHistory(ClientHistory history, CheckReport report, List<Observation> finalResults) {
+    static void checkClientHistory(ClientHistory history, CheckReport report, List<Observation> finalResults) {
         System.out.printf(
                 "Sends: %d committed, %d aborted, %d unknown. %s%n",
                 history.countSends(Outcome.COMMITTED),
@@ -164,7 +164,7 @@ class ChaosIT {
     }
 
     /** Promises 3 and 4. */
-    private static void checkChangelog(Transactions transactions) {
+    static void checkChangelog(Transactions transactions) {
         String topic = transactions.applicationId() + "-changelog";
         int writtenCount =
                 transactions.readTopic(topic, IsolationLevel.READ_UNCOMMITTED).size();
@@ -182,7 +182,7 @@ class ChaosIT {
     }
 
     /** Promise 4: no worker discarded files, and each checkpoint that the last kill left is a state of the log. */
-    private static void checkDisks(PaymentsJob job) {
+    static void checkDisks(PaymentsJob job) {
         job.requireNoWipe();
         for (int index = 0; index < WORKER_COUNT; index++) {
             var audit = job.runCommand("verify", "--deep", "--state-directory=" + job.getStateDirectory(index));

@@ -20,6 +20,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -88,12 +89,16 @@ final class FaultInjector implements AutoCloseable {
                 restartGracefully(workers.get(index));
             }
             case HANG_PROCESSOR -> hangProcessor(index, ChaosIT.PROGRESS_TIMEOUT_MS + durationMs);
-            case LOSE_DISK -> {
-                workers.get(index).requireAlive();
-                workers.get(index).kill();
-                Directories.deleteRecursively(job.getStateDirectory(index));
-                workers.get(index).start();
+            case LOSE_DISK -> restartWithoutState(List.of(index));
+            case LOSE_ALL_DISKS ->
+                restartWithoutState(IntStream.range(0, workers.size()).boxed().toList());
+            case KILL_DURING_REBUILD -> {
+                restartWithoutState(List.of(index));
+                ClusterAdmin.waitUntil("a task directory", () -> hasTaskDirectory(index));
+                Thread.sleep(durationMs / 5);
+                killProcesses(List.of(workers.get(index)), 0);
             }
+            case RESTORE_OLD_DISK -> restoreOldDisk(index, durationMs);
             case RESTART_WORKERS_IN_TURN -> {
                 for (ChildProcess worker : workers) {
                     restartGracefully(worker);
@@ -107,6 +112,17 @@ final class FaultInjector implements AutoCloseable {
             case DROP_PRODUCE_REQUEST -> failRequests(Action.DROP_REQUEST, ApiKeys.PRODUCE, 0);
             case DROP_PRODUCE_RESPONSE -> failRequests(Action.DROP_RESPONSE, ApiKeys.PRODUCE, 0);
             case DELAY_PRODUCE -> failRequests(Action.HOLD_REQUEST, ApiKeys.PRODUCE, 2_000 + durationMs);
+            case DROP_ADD_PARTITIONS_REQUEST -> failRequests(Action.DROP_REQUEST, ApiKeys.ADD_PARTITIONS_TO_TXN, 0);
+            case DROP_ADD_PARTITIONS_RESPONSE -> failRequests(Action.DROP_RESPONSE, ApiKeys.ADD_PARTITIONS_TO_TXN, 0);
+            case DELAY_ADD_PARTITIONS ->
+                failRequests(Action.HOLD_REQUEST, ApiKeys.ADD_PARTITIONS_TO_TXN, 2_000 + durationMs);
+            case DROP_FETCH_RESPONSES ->
+                holdMessages(
+                        Action.DROP_RESPONSE,
+                        request -> request.apiKey() == ApiKeys.FETCH
+                                && request.clientId().startsWith("worker-"),
+                        durationMs / 2);
+            case REPLACE_BROKER_DISK -> BrokerDisks.replacePartitions(brokers.cluster(), index);
             case KILL_BROKER -> killProcesses(List.of(brokerProcesses.get(index)), durationMs);
             case PAUSE_BROKER -> pauseProcess(brokerProcesses.get(index), durationMs);
             case CUT_OFF_BROKER ->
@@ -123,6 +139,41 @@ final class FaultInjector implements AutoCloseable {
         processes.parallelStream().forEach(ChildProcess::kill);
         Thread.sleep(durationMs);
         processes.forEach(ChildProcess::start);
+    }
+
+    private void restartWithoutState(List<Integer> indexes) {
+        List<ChildProcess> victims = indexes.stream().map(workers::get).toList();
+        victims.forEach(ChildProcess::requireAlive);
+        victims.forEach(ChildProcess::kill);
+        indexes.stream().map(job::getStateDirectory).filter(Files::exists).forEach(Directories::deleteRecursively);
+        victims.forEach(ChildProcess::start);
+    }
+
+    private boolean hasTaskDirectory(int index) {
+        return IntStream.range(0, ChaosIT.PARTITION_COUNT)
+                .anyMatch(partition -> Files.exists(job.getTaskDirectory(index, partition)));
+    }
+
+    /** Copies the state directory, lets the worker checkpoint later commits, and then restarts it on the copy. */
+    private void restoreOldDisk(int index, int durationMs) throws IOException, InterruptedException {
+        ChildProcess worker = workers.get(index);
+        Path directory = job.getStateDirectory(index);
+        Path backup = Path.of(directory + ".old");
+        ClusterAdmin.waitUntil("a task directory", () -> hasTaskDirectory(index));
+        worker.requireAlive();
+        worker.kill();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, backup.resolve(directory.relativize(file)));
+            }
+        }
+        worker.start();
+        Thread.sleep(MAX_DURATION_MS + durationMs);
+        worker.requireAlive();
+        worker.stop();
+        Directories.deleteRecursively(directory);
+        Files.move(backup, directory);
+        worker.start();
     }
 
     private static void pauseProcess(ChildProcess process, int durationMs) throws InterruptedException {

@@ -99,8 +99,13 @@ public final class PaymentsJob implements AutoCloseable {
 
     /** Starts the next worker with {@code attest payments}. Worker indexes count from 0. */
     public ChildProcess startWorker(String... extraArguments) {
+        return startWorker(Installation.getLauncher(), extraArguments);
+    }
+
+    /** Starts the next worker with the {@code attest} script {@code launcher}. */
+    public ChildProcess startWorker(Path launcher, String... extraArguments) {
         List<String> command = new ArrayList<>(List.of(
-                Installation.getLauncher().toString(),
+                launcher.toString(),
                 "payments",
                 "--bootstrap-server=" + cluster.getBootstrapServers(),
                 "--application-id=" + applicationId,
