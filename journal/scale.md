@@ -23,7 +23,34 @@ With Zipf 1, the largest merchant alone would have needed 15 GB on one disk, so 
 
 A review found one more way to lose IDs: a worker started without its `--window` option joined silently and expired them early. The identity record now pins each window, and shortening it takes an explicit command.
 
-## Not done
+## Not done in the first series
 
 - A broker count and size like the user's, and a steady p99 after grouping by leader.
 - Repeating the two large runs with the changes above.
+
+## A second series, with 5 GB per worker from the start
+
+The first small cluster had 50 million IDs, which hid most of what follows.
+
+| Six one-core workers, 5 GB each | 0.1.0 | After the work below |
+| --- | --- | --- |
+| Power loss of all six | 23 s, and 34 s the second time | 10.0-11.6 s |
+| Hand-back to a restarted worker | 5 s | 1.0-2.5 s |
+| Placement to verdict in a failover | 410-590 ms | 100-300 ms in the logs that we read |
+
+A starting worker read 1.5 GB for 440 MB of filters, through readahead and by loading filters twice, and spent over half
+its CPU in the kernel: the first touch of any page costs 3-4 ms per MB on these machines. What remains of the 10 s is
+1.4 s until the join, 2 s until the first verdict, and the rest for filters and uncompiled code on one core.
+
+- The disks then filled: see [disk-space.md](disk-space.md) and [churn.md](churn.md). The second fix passes in
+  simulation, but twenty cut-offs in quick succession still led to new copies, and four of them found a task whose standby
+  was missing or up to 1,800 commits behind. **Not solved.** We did not establish which planner stage starts those copies.
+- Wrong guess: a steady p99 of 300 ms instead of 190 ms was taken for a regression of the new fetcher, and
+  its single fetch per commit was withdrawn. 0.1.0, restarted on the same machines minutes later, had 290-540 ms. The
+  machines had changed, so the withdrawn change may have been harmless.
+- At the full shape, grouping and one request to add a transaction's partitions took the p99 from 670-810 to 375-500 ms,
+  together with brokers that replicate in groups of three; we cannot separate the three. Not profiled further.
+- An orderly stop of all 160 workers at once undid the grouping, unlike a crash: each handed its tasks to a standby that was
+  about to leave. **Not solved.**
+- A whole series of benchmarks was void, because workers inherited the benchmark's JVM options
+  ([collector.md](collector.md)). The peak resident size gave it away.
