@@ -36,7 +36,7 @@ The first small cluster had 50 million IDs, which hid most of what follows.
 | --- | --- | --- |
 | Power loss of all six | 23 s, and 34 s the second time | 10.0-11.6 s |
 | Hand-back to a restarted worker | 5 s | 1.0-2.5 s |
-| Placement to verdict in a failover | 410-590 ms | 100-300 ms in the logs that we read |
+| Placement to verdict in a failover | 410-590 ms | about 100 ms for the first task, up to 1 s on the slowest machine |
 
 A starting worker read 1.5 GB for 440 MB of filters, through readahead and by loading filters twice, and spent over half
 its CPU in the kernel: the first touch of any page costs 3-4 ms per MB on these machines. What remains of the 10 s is
@@ -44,7 +44,7 @@ its CPU in the kernel: the first touch of any page costs 3-4 ms per MB on these 
 
 - The disks then filled: see [disk-space.md](disk-space.md) and [churn.md](churn.md). The second fix passes in
   simulation, but twenty cut-offs in quick succession still led to new copies, and four of them found a task whose standby
-  was missing or up to 1,800 commits behind. **Not solved.** We did not establish which planner stage starts those copies.
+  was missing or up to 1,800 commits behind (before that fix, three of ten). **Not solved.** We did not establish which planner stage starts those copies.
 - Wrong guess: a steady p99 of 300 ms instead of 190 ms was taken for a regression of the new fetcher, and
   its single fetch per commit was withdrawn. 0.1.0, restarted on the same machines minutes later, had 290-540 ms. The
   machines had changed, so the withdrawn change may have been harmless.
