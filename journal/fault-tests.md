@@ -76,6 +76,30 @@ Reading the batch encoder, the retries, the offsets of changelog records, `LateC
 
 `ChaosIT` asserts what the guarantees credit it with, with two qualifications. Its deep audit accepts a directory without a manifest or with an interrupted rebuild, which the last kill can leave. It requires a takeover of each task, but not that a crashed owner returned as a standby and was promoted.
 
+## The check after 0.1.0
+
+A second independent check ran on the product code of commit ef65752, which has its own fetcher and request loop, begins transactions early, skips superseded changes in a rebuild and deletes retained copies early. The chaos test reached too little of that: it restored no old disk and failed no fetch or `AddPartitionsToTxn` on purpose. `-Dchaos.extended=true` adds those faults. No run failed or was repeated.
+
+| Run, on four shared cores | Seed | Faults | Committed sends | Aborted sends | Takeovers | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4.2.2 | 101 | 92 | 441,400 | 13,800 | 191 | 0 |
+| 4.2.2, extended | 102 | 93 | 533,000 | 15,500 | 247 | 0 |
+| 4.4.0, extended | 104 | 62 | 386,100 | 9,900 | 246 | 0 |
+| 4.2.2, extended, after the last merge | 105 | 93 | 436,900 | 17,800 | 173 | 0 |
+| `RollingUpgradeIT` from 0.1.0: kills, pauses and lost disks of both builds while they are mixed | 103 | 8 | 252,900 | 6,300 | 61 | 0 |
+
+- **Skipped changes.** A sweep needs 8 MiB of changelog per task, which these runs do not reach. A temporary test wrote 1.5 million events to one task, whose last sweep then started at offset 500 of 533. Six rebuilds were killed while they skipped, and resumed. All 2,011,600 results were right, and the deep audit passed.
+- **Early deletion** needs a low disk and a copy retained for 30 s, and the simulation does not count it. A temporary build that always deletes after 1 s passed 400 seeds from 300,001, with 1,875 early deletions. No test does it on a real disk.
+- **Simulation:** 5,500 new seeds with 188,163 crashes passed.
+- **Mutations:** all 41 patches apply, and the 36 that were run were caught, five of them by integration tests. The five that need thousands of seeds were not run, nor was `EpochExhaustionIT`.
+
+These runs check answers, not the length of stalls. Seed 102 twice injected no fault for over 30 s, on overloaded cores; a passing run keeps no logs, so the cause is unknown.
+
+| Second reading of commit 64f706e | Was the old test wrong? | As strict? | Now |
+| --- | --- | --- | --- |
+| `LoadTrackerTest` runs 62 s, not 6 | No: it showed that an overloaded task went unweighed for a minute | No | Commit ef65752 fixed the tracker and restored the 6 s |
+| `GroupingTest` waits 30 s after an outage | Incomplete: it still passes, but ends its check before the delayed moves | No: tasks could return 30 s late | It checks both before and after the delay |
+
 ## Not covered
 
 The controller quorum does not go through the proxy, so only pauses and kills cut a broker off from it. The chaos test keeps the default window and truncation delay, so nothing expires or is truncated in it; the simulation covers both. The seed does not fix the processes' timing, so a failure is studied from its kept logs, not replayed.
