@@ -40,3 +40,7 @@ The last is exactly even, but every standby then waits for the slowest worker, a
 ## Wrong guess
 
 **Returns cannot conflict with scale-out.** After a full restart every task has a former owner, so tasks that a new worker had just rebuilt went back, and it needed 32 to 54 s in five of six seeds. A task no longer returns from a new worker.
+
+## On real machines
+
+The fix was not enough there: faults in quick succession still led to new copies. See [scale.md](scale.md).

@@ -103,3 +103,8 @@ metadata, which `-XX:MetaspaceSize` now prevents.
 It orders runs and enters the digests of commit records, so all copies of a task must share it. A seed would have to be
 part of the changelog format. Seeding only the memtable's index would not help against pairs with equal 64-bit hashes.
 A producer that crafts such IDs can slow its partition down; answers stay right, because full pairs are compared.
+
+## At 100 million IDs
+
+On a machine that ran nothing else, five checked rebuilds from 20-event commits took 43.2 to 62.0 s on one core: a median
+of 2.0 million IDs/s. Kafka Streams rebuilt 5 million IDs there at 106,000 a second. The target of 3 million is missed.
