@@ -14,6 +14,7 @@ class BenchCommandTest {
             throughput --systems=spark               | --systems has 'spark'
             throughput --live-ids=0                  | --live-ids is 0
             recovery --imported-ids=-1               | --imported-ids is -1
+            recovery --time-limit-seconds=0          | --time-limit-seconds is 0
             recovery --faults=flood                  | --faults has 'flood'
             recovery --faults=kill-broker --brokers=1 | --brokers is 1
             """)

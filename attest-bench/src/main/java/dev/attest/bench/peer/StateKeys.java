@@ -3,7 +3,7 @@ package dev.attest.bench.peer;
 import java.util.Arrays;
 
 /** Binary store keys. */
-final class StateKeys {
+public final class StateKeys {
     private static final int UUID_TEXT_LENGTH = 36;
     private static final int[] UUID_BYTE_INDEXES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
     // Neither separator occurs in valid UTF-8, so the merchant ID needs no length prefix.
@@ -27,7 +27,7 @@ final class StateKeys {
     }
 
     /** Packs a lower-case UUID into 16 bytes and stores any other {@code paymentId} unchanged. */
-    static byte[] encodeSeenKey(byte[] merchant, byte[] paymentId) {
+    public static byte[] encodeSeenKey(byte[] merchant, byte[] paymentId) {
         if (paymentId.length == UUID_TEXT_LENGTH
                 && paymentId[8] == '-'
                 && paymentId[13] == '-'

@@ -8,6 +8,7 @@ import java.util.Locale;
 enum Fault {
     KILL(Layout.STANDBY),
     PAUSE(Layout.STANDBY),
+    CUT_OFF(Layout.STANDBY),
     KILL_COORDINATOR(Layout.STANDBY),
     DESTROY(Layout.STANDBY),
     ROLLING_RESTART(Layout.STANDBY),

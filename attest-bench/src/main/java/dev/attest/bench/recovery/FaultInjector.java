@@ -3,6 +3,7 @@ package dev.attest.bench.recovery;
 import dev.attest.bench.system.Assignment;
 import dev.attest.bench.testbed.Deployment;
 import dev.attest.bench.testbed.Host;
+import dev.attest.bench.testbed.Testbed;
 import dev.attest.harness.check.WaitRecorder;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
@@ -30,6 +31,7 @@ final class FaultInjector {
 
     private final LoadedJob job;
     private final Deployment deployment;
+    private final Testbed testbed;
     private final LocalCluster cluster;
     private final RecoveryOptions options;
     private final ObjDoubleConsumer<String> results;
@@ -40,15 +42,16 @@ final class FaultInjector {
     FaultInjector(
             LoadedJob job,
             Assignment assignment,
-            LocalCluster cluster,
+            Testbed testbed,
             RecoveryOptions options,
             ObjDoubleConsumer<String> results) {
         this.job = job;
         this.assignment = assignment;
-        this.cluster = cluster;
+        this.testbed = testbed;
         this.options = options;
         this.results = results;
         deployment = job.deployment;
+        cluster = testbed.getCluster();
     }
 
     /** Returns the assignment once the job has settled again. {@code round} varies the victim. */
@@ -56,9 +59,10 @@ final class FaultInjector {
         startMs = System.currentTimeMillis();
         long faultMs = startMs;
         switch (fault) {
-            case KILL -> failWorker(chooseWorker(round, false), ChildProcess::kill, ChildProcess::start);
+            case KILL -> killWorker(chooseWorker(round, false));
             case PAUSE -> pauseWorker(chooseWorker(round, false));
-            case KILL_COORDINATOR -> failWorker(chooseWorker(round, true), ChildProcess::kill, ChildProcess::start);
+            case CUT_OFF -> cutOffWorker(chooseWorker(round, false));
+            case KILL_COORDINATOR -> killWorker(chooseWorker(round, true));
             case DESTROY -> destroyWorker(chooseWorker(round, false));
             case ROLLING_RESTART -> restartGracefully(round % WORKER_COUNT);
             case SCALE -> scaleOutAndIn();
@@ -87,31 +91,51 @@ final class FaultInjector {
                 .orElseThrow();
     }
 
-    private void failWorker(int index, Consumer<ChildProcess> failure, Consumer<ChildProcess> repair) {
-        failure.accept(deployment.getWorker(index));
+    private void killWorker(int index) {
+        ChildProcess worker = deployment.getWorker(index);
+        worker.kill();
+        reportFailover();
+        worker.start();
+        reportReturn();
+    }
+
+    private void pauseWorker(int index) {
+        ChildProcess worker = deployment.getWorker(index);
+        worker.pause();
+        reportFailover();
+        worker.resume();
+        restartFencedWorker(worker);
+    }
+
+    private void cutOffWorker(int index) {
+        testbed.getWorkerNetwork().runWhileCutOff(Deployment.getWorkerName(index), this::reportFailover);
+        restartFencedWorker(deployment.getWorker(index));
+    }
+
+    /** Lets {@code worker} run first. attest gives no tasks to a process that was declared dead repeatedly. */
+    private void restartFencedWorker(ChildProcess worker) {
+        job.waitUntilCaughtUp();
+        worker.stop();
+        worker.start();
+        reportReturn();
+    }
+
+    /** Reports the stall once results are prompt again, and sets {@link #startMs} to that time. */
+    private void reportFailover() {
         job.waitUntilCaughtUp();
         results.accept("stall, s", getStallSeconds());
         startMs = System.currentTimeMillis();
-        repair.accept(deployment.getWorker(index));
-        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
-        results.accept("longest wait during the return, s", getStallSeconds());
     }
 
-    /** The worker resumes, and is then restarted: attest gives no tasks to a process that was paused repeatedly. */
-    private void pauseWorker(int index) {
-        failWorker(index, ChildProcess::pause, worker -> {
-            worker.resume();
-            job.waitUntilCaughtUp();
-            worker.stop();
-            worker.start();
-        });
+    private void reportReturn() {
+        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        results.accept("longest wait during the return, s", getStallSeconds());
     }
 
     /** The survivors and the replacement rebuild the lost copies while all tasks run. */
     private void destroyWorker(int index) {
         deployment.getWorker(index).kill();
-        job.waitUntilCaughtUp();
-        results.accept("stall, s", getStallSeconds());
+        reportFailover();
         // Deleting gigabytes during the failover would slow the disk that the survivors share.
         Host.deleteDirectory(deployment.getStateDirectory(index));
         long rebuildMs = System.currentTimeMillis();

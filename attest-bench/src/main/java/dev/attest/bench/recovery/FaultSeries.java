@@ -4,39 +4,45 @@ import dev.attest.bench.report.Report;
 import dev.attest.bench.report.WaitPlot;
 import dev.attest.bench.system.Assignment;
 import dev.attest.bench.testbed.Host;
-import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.bench.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** The injections of one fault at one rate. Only a wrong or missing result ends a series early. */
-record FaultSeries(LoadedJob job, LocalCluster cluster, RecoveryOptions options, Report report, Fault fault, int rate) {
+/** The injections of one fault at one rate. Only a wrong or missing result, or the time limit, ends a series early. */
+record FaultSeries(LoadedJob job, Testbed testbed, RecoveryOptions options, Report report, Fault fault, int rate) {
     private record Injection(long startMs, long endMs, long peakMs) {}
 
     /** Plots the injection with the median stall into {@code plotDirectory}, and returns whether all succeeded. */
     boolean runInjections(Path plotDirectory) throws IOException {
         int injectionCount = fault == Fault.SOAK ? 1 : options.injectionCount;
         int earlierTimeoutCount = job.getSettleTimeoutCount();
+        Instant deadline = job.budget.startSeries();
+        boolean hasFailed = false;
         List<Injection> injections = new ArrayList<>();
         Assignment assignment = job.waitUntilSettled(fault.layout.workerCount, LoadedJob.SETTLE_TIMEOUT);
-        for (int round = 0; round < injectionCount; round++) {
+        for (int round = 0; round < injectionCount && Instant.now().isBefore(deadline); round++) {
             // The random part varies the fault's position in the commit and heartbeat intervals.
             Host.sleep(Duration.ofMillis(1000 + ThreadLocalRandom.current().nextInt(1000)));
             long startMs = System.currentTimeMillis();
             try {
                 assignment =
-                        new FaultInjector(job, assignment, cluster, options, this::addValue).injectFault(fault, round);
+                        new FaultInjector(job, assignment, testbed, options, this::addValue).injectFault(fault, round);
                 long peakMs = job.waits.summarize(startMs - 500, startMs + 1000).maxMs();
                 injections.add(new Injection(startMs, System.currentTimeMillis() + 500, peakMs));
+            } catch (TimeBudget.ExhaustedException e) {
+                addValue("injections ended by the time limit", 1);
             } catch (RuntimeException e) {
+                hasFailed = true;
                 System.err.println("injection " + round + " of " + fault + " failed: " + e);
                 addValue("failed injections", 1);
-                new BrokerFailure(cluster).restoreBrokers();
+                new BrokerFailure(testbed.getCluster()).restoreBrokers();
                 job.restartWorkers();
                 assignment = job.waitUntilSettled(fault.layout.workerCount, LoadedJob.REBUILD_TIMEOUT);
             }
@@ -49,7 +55,7 @@ record FaultSeries(LoadedJob job, LocalCluster cluster, RecoveryOptions options,
             injections.sort(Comparator.comparingLong(Injection::peakMs));
             plotInjection(injections.get(injections.size() / 2), plotDirectory);
         }
-        return injections.size() == injectionCount;
+        return !hasFailed;
     }
 
     private void addValue(String measure, double value) {

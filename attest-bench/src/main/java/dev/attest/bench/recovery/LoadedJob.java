@@ -32,6 +32,7 @@ final class LoadedJob implements AutoCloseable {
 
     final Deployment deployment;
     final WaitRecorder waits;
+    final TimeBudget budget;
 
     private final Layout layout;
     private final Cores cores;
@@ -42,12 +43,19 @@ final class LoadedJob implements AutoCloseable {
     private int settleTimeoutCount;
 
     /** Starts the workers, and returns once they have processed all earlier input. */
-    LoadedJob(Deployment deployment, ResultCheck check, Layout layout, Cores cores, RecoveryOptions options) {
+    LoadedJob(
+            Deployment deployment,
+            ResultCheck check,
+            Layout layout,
+            Cores cores,
+            RecoveryOptions options,
+            TimeBudget budget) {
         this.deployment = deployment;
         this.check = check;
         this.layout = layout;
         this.cores = cores;
         this.options = options;
+        this.budget = budget;
         IntStream.range(0, layout.workerCount).forEach(this::startWorker);
         assignments = deployment.openAssignmentReader();
         deployment.waitForResults(check);
@@ -91,7 +99,7 @@ final class LoadedJob implements AutoCloseable {
 
     /**
      * Waits until results are prompt, and all tasks run on exactly {@code workerCount} workers, have their standbys and
-     * stay where they are. Also returns after {@code timeout}, and throws if a worker has exited.
+     * stay where they are. Also returns after {@code timeout}, and throws if a worker has exited or the run is out of time.
      */
     Assignment waitUntilSettled(int workerCount, Duration timeout) {
         long startMs = System.currentTimeMillis();
@@ -102,6 +110,9 @@ final class LoadedJob implements AutoCloseable {
         Assignment previous = readAssignment();
         long changedMs = startMs;
         while (waitUntilPrompt(workerCount, timeout, startMs)) {
+            if (budget.isExhausted()) {
+                throw new TimeBudget.ExhaustedException();
+            }
             Assignment current = readAssignment();
             if (!current.equals(previous)) {
                 changedMs = System.currentTimeMillis();

@@ -13,6 +13,7 @@ import dev.attest.harness.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -39,7 +40,7 @@ public final class RecoveryCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "kill,restart",
             description =
-                    "kill, pause, kill-coordinator, destroy, rolling-restart, scale, kill-broker, soak, restart, restart-uncached, restart-4x, disk-lost (default: ${DEFAULT-VALUE}).")
+                    "kill, pause, cut-off, kill-coordinator, destroy, rolling-restart, scale, kill-broker, soak, restart, restart-uncached, restart-4x, disk-lost (default: ${DEFAULT-VALUE}).")
     private List<String> faultNames = List.of();
 
     @Option(
@@ -86,7 +87,18 @@ public final class RecoveryCommand implements Callable<Integer> {
                 .mapToInt(fault -> fault.layout.workerCount + (fault == Fault.SCALE ? 1 : 0))
                 .max()
                 .orElseThrow();
-        try (Testbed testbed = new Testbed(testbedOptions, brokerCount, workerCount * options.coresPerWorker)) {
+        if (options.timeLimitSeconds < 1) {
+            throw new IllegalArgumentException(
+                    "--time-limit-seconds is " + options.timeLimitSeconds + "; expected 1 or more");
+        }
+        int seriesCount = rates.size()
+                * (int) systems.stream()
+                        .flatMap(system -> faults.stream().filter(fault -> fault.isApplicableTo(system)))
+                        .count();
+        TimeBudget budget =
+                new TimeBudget(InstantSource.system(), Duration.ofSeconds(options.timeLimitSeconds), seriesCount);
+        try (Testbed testbed = new Testbed(
+                testbedOptions, brokerCount, workerCount * options.coresPerWorker, faults.contains(Fault.CUT_OFF))) {
             // In a reused directory, the first broker to start leads all partitions.
             new BrokerFailure(testbed.getCluster()).restoreBrokers();
             for (Layout layout : Layout.values()) {
@@ -94,8 +106,8 @@ public final class RecoveryCommand implements Callable<Integer> {
                     List<Fault> selected = faults.stream()
                             .filter(fault -> fault.layout == layout && fault.isApplicableTo(system))
                             .toList();
-                    if (!selected.isEmpty()) {
-                        runLayout(testbed, layout, system, selected);
+                    if (!selected.isEmpty() && !budget.isExhausted()) {
+                        runLayout(testbed, layout, system, selected, budget);
                     }
                 }
             }
@@ -104,44 +116,73 @@ public final class RecoveryCommand implements Callable<Integer> {
         return hasFailedInjection ? 1 : 0;
     }
 
-    private void runLayout(Testbed testbed, Layout layout, SystemUnderTest system, List<Fault> faults)
+    private void runLayout(
+            Testbed testbed, Layout layout, SystemUnderTest system, List<Fault> faults, TimeBudget budget)
             throws IOException {
-        String inputName = layout + "-" + system.name();
+        long liveIdCount = testbedOptions.liveIdCount * layout.stateMultiplier;
+        long importedIdCount = system.canImportIds() ? testbedOptions.importedIdCount * layout.stateMultiplier : 0;
+        // An import writes large commits, so those IDs arrive as payments instead.
+        boolean hasSmallCommits = layout == Layout.SMALL_COMMITS && system instanceof AttestSystem;
         Input input = new Input(
                 testbed,
-                inputName,
+                layout + "-" + system.name(),
                 Workload.DEFAULT,
                 PARTITION_COUNT,
-                testbedOptions.liveIdCount * layout.stateMultiplier,
-                system.findImporter().isPresent() && layout != Layout.SMALL_COMMITS
-                        ? testbedOptions.importedIdCount * layout.stateMultiplier
-                        : 0);
-        Deployment deployment = new Deployment(testbed, system, input);
-        if (layout == Layout.SMALL_COMMITS
-                && system instanceof AttestSystem
-                && input.getTopic().sumEndOffsets() == 0) {
-            new SmallCommitFill(testbed, deployment, commitSize).fillState();
-        }
-        try (deployment;
-                ResultCheck check = deployment.startCheck()) {
-            if (!deployment.isFilled()) {
-                deployment.fillState(check, layout.workerCount, layout.standbyCount);
+                hasSmallCommits ? liveIdCount + importedIdCount : liveIdCount,
+                hasSmallCommits ? 0 : importedIdCount);
+        try (Deployment deployment = new Deployment(testbed, system, input)) {
+            if (hasSmallCommits && input.getTopic().sumEndOffsets() == 0) {
+                new SmallCommitFill(testbed, deployment, commitSize).fillState();
             }
-            try (LoadedJob job = new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options)) {
-                job.setRate(rates.get(0));
-                job.waitUntilSettled(layout.workerCount, LoadedJob.REBUILD_TIMEOUT);
-                reportStateSize(deployment, layout);
-                Host.sleep(Duration.ofSeconds(options.warmUpSeconds));
-                for (Fault fault : faults) {
-                    for (int rate : rates) {
-                        job.setRate(rate);
-                        hasFailedInjection |= !new FaultSeries(job, testbed.getCluster(), options, report, fault, rate)
-                                .runInjections(outputDirectory);
-                    }
+            deployment.importIds(layout.workerCount, layout.standbyCount);
+            try (ResultCheck check = deployment.startCheck()) {
+                if (!deployment.isFilled()) {
+                    deployment.fillState(check, layout.workerCount, layout.standbyCount);
                 }
-                job.finish();
+                try (LoadedJob job =
+                        new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options, budget)) {
+                    runSeries(testbed, job, layout, faults);
+                    job.finish();
+                    report.addValue(
+                            layout + " state",
+                            system.name(),
+                            "million results correct at the end",
+                            check.checkAllInputs().getCorrectCount() / 1e6);
+                }
+            }
+            if (options.isInputDiscarded) {
+                deployment.deleteState(layout.workerCount);
             }
         }
+    }
+
+    private void runSeries(Testbed testbed, LoadedJob job, Layout layout, List<Fault> faults) throws IOException {
+        reportStateSize(job.deployment, layout);
+        try {
+            for (int rate : rates) {
+                warmUp(job, layout, rate);
+                for (Fault fault : faults) {
+                    hasFailedInjection |=
+                            !new FaultSeries(job, testbed, options, report, fault, rate).runInjections(outputDirectory);
+                }
+            }
+        } catch (TimeBudget.ExhaustedException e) {
+            System.err.println("--time-limit-seconds has passed: skipping the remaining series");
+        }
+    }
+
+    private void warmUp(LoadedJob job, Layout layout, int rate) {
+        job.setRate(rate);
+        job.waitUntilSettled(layout.workerCount, LoadedJob.REBUILD_TIMEOUT);
+        Duration duration = Duration.ofSeconds(options.warmUpSeconds);
+        Host.sleep(duration);
+        long endMs = System.currentTimeMillis();
+        job.waitUntilCaughtUp();
+        report.addValue(
+                layout + " at " + rate + "/s", job.deployment.getSystem().name(), "p99 without faults, ms", (double)
+                        job.waits
+                                .summarize(endMs - duration.toMillis() / 2, endMs)
+                                .p99Ms());
     }
 
     private void reportStateSize(Deployment deployment, Layout layout) {

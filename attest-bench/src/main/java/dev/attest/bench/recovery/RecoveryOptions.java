@@ -22,7 +22,8 @@ final class RecoveryOptions {
     @Option(
             names = "--warm-up-seconds",
             defaultValue = "10",
-            description = "Load before the first fault (default: ${DEFAULT-VALUE}).")
+            description =
+                    "Load before the first fault at each rate. Its second half gives the p99 without faults (default: ${DEFAULT-VALUE}).")
     int warmUpSeconds;
 
     @Option(
@@ -32,7 +33,15 @@ final class RecoveryOptions {
     int soakSeconds;
 
     @Option(
+            names = "--time-limit-seconds",
+            paramLabel = "N",
+            description =
+                    "For the whole run. Each series gets an equal share of the remaining time, and starts no injection after it. A fill, a stall and the closing check are never cut short (default: none).")
+    int timeLimitSeconds = Integer.MAX_VALUE;
+
+    @Option(
             names = "--discard-input",
-            description = "Deletes checked input to save space. A later run cannot reuse the directory.")
+            description =
+                    "Deletes checked input, and each system's state after its last series, to save space. A later run cannot reuse the directory.")
     boolean isInputDiscarded;
 }

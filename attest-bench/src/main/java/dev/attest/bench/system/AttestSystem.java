@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -38,11 +37,6 @@ public record AttestSystem(String name, Path launcher, List<String> properties) 
     }
 
     @Override
-    public Optional<Path> findImporter() {
-        return Optional.of(launcher);
-    }
-
-    @Override
     public AssignmentReader openAssignmentReader(Job job, Admin admin, Path logFile) {
         return new AttestStatusReader(
                 List.of(
@@ -56,7 +50,7 @@ public record AttestSystem(String name, Path launcher, List<String> properties) 
     }
 
     private Path writeConfigFile(WorkerSpec spec) {
-        List<String> lines = new ArrayList<>(List.of("worker.name=" + spec.getName()));
+        List<String> lines = new ArrayList<>(List.of("worker.name=" + spec.getName(), "client.id=" + spec.getName()));
         lines.addAll(properties);
         try {
             return Files.write(spec.stateDirectory().resolveSibling(spec.getName() + ".properties"), lines);

@@ -27,6 +27,11 @@ record FlinkSystem(String name, List<String> properties) implements SystemUnderT
     }
 
     @Override
+    public boolean canImportIds() {
+        return false;
+    }
+
+    @Override
     public boolean isDistributed() {
         return false;
     }

@@ -6,6 +6,10 @@ import java.time.Duration;
 public record Job(String bootstrapServers, String applicationId, String inputTopic, int partitionCount) {
     public static final Duration WINDOW = Duration.ofDays(7);
 
+    public Job withBootstrapServers(String value) {
+        return new Job(value, applicationId, inputTopic, partitionCount);
+    }
+
     public String getOutputTopic() {
         return applicationId + "-results";
     }

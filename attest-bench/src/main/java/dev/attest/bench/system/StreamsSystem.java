@@ -1,8 +1,10 @@
 package dev.attest.bench.system;
 
+import dev.attest.bench.peer.streams.LagFile;
 import dev.attest.bench.peer.streams.StreamsPayments;
 import dev.attest.harness.cluster.ClusterAdmin;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +16,14 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
 /** Kafka Streams, with static membership and the shortest timeouts that a default broker accepts. */
-record StreamsSystem(String name, List<String> properties) implements SystemUnderTest {
+public record StreamsSystem(String name, List<String> properties) implements SystemUnderTest {
+    /** In changelog offsets: the default of {@code acceptable.recovery.lag}. */
+    private static final long MAX_STANDBY_LAG = 10_000;
+
+    public static String getIdChangelogTopic(Job job) {
+        return job.applicationId() + "-seen-changelog";
+    }
+
     @Override
     public List<String> createCommand(WorkerSpec spec) {
         List<String> command = PeerCommand.createCommand("attest-bench", StreamsPayments.class.getName(), spec);
@@ -23,6 +32,8 @@ record StreamsSystem(String name, List<String> properties) implements SystemUnde
                 "num.stream.threads=" + spec.threadCount(),
                 "num.standby.replicas=" + spec.standbyCount(),
                 "group.instance.id=" + spec.getName(),
+                "client.id=" + spec.getName(),
+                "state.cleanup.delay.ms=" + Job.WINDOW.toMillis(),
                 "session.timeout.ms=6000",
                 "heartbeat.interval.ms=500",
                 "acceptable.recovery.lag=250000",
@@ -42,15 +53,15 @@ record StreamsSystem(String name, List<String> properties) implements SystemUnde
 
     @Override
     public List<String> listChangelogTopics(Job job) {
-        return List.of(job.applicationId() + "-seen-changelog", job.applicationId() + "-totals-changelog");
+        return List.of(getIdChangelogTopic(job), job.applicationId() + "-totals-changelog");
     }
 
     @Override
     public AssignmentReader openAssignmentReader(Job job, Admin admin, Path logFile) {
-        return () -> readAssignment(job, admin);
+        return () -> readAssignment(job, admin, logFile);
     }
 
-    private static Assignment readAssignment(Job job, Admin admin) {
+    private static Assignment readAssignment(Job job, Admin admin, Path logFile) {
         ConsumerGroupDescription group;
         try {
             group = ClusterAdmin.getResult(admin.describeConsumerGroups(List.of(job.applicationId()))
@@ -63,11 +74,18 @@ record StreamsSystem(String name, List<String> properties) implements SystemUnde
             return Assignment.UNKNOWN;
         }
         Map<Integer, String> owners = new TreeMap<>();
+        Map<String, Integer> taskCounts = new TreeMap<>();
         for (MemberDescription member : group.members()) {
             // Kafka Streams appends the thread number to group.instance.id.
             String worker = member.groupInstanceId().orElseThrow().replaceFirst("-\\d+$", "");
+            taskCounts.merge(worker, member.assignment().topicPartitions().size(), Integer::sum);
             member.assignment().topicPartitions().forEach(partition -> owners.put(partition.partition(), worker));
         }
-        return new Assignment(owners, Optional.empty(), false);
+        // An unbalanced assignment is temporary: a probing rebalance will move tasks.
+        boolean isRestoring = taskCounts.isEmpty()
+                || Collections.max(taskCounts.values()) - Collections.min(taskCounts.values()) > 1
+                || taskCounts.keySet().stream()
+                        .anyMatch(worker -> new LagFile(logFile.resolveSibling(worker)).readLag() > MAX_STANDBY_LAG);
+        return new Assignment(owners, Optional.empty(), isRestoring);
     }
 }

@@ -2,7 +2,6 @@ package dev.attest.bench.system;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 
 /** An implementation of the payments job. */
@@ -21,11 +20,11 @@ public interface SystemUnderTest {
         return true;
     }
 
-    /** Returns the script that runs {@code load --import}, if the system can import IDs. */
-    default Optional<Path> findImporter() {
-        return Optional.empty();
+    /** Returns whether the benchmark can add IDs to the state without processing payments. */
+    default boolean canImportIds() {
+        return true;
     }
 
-    /** {@code logFile} is free for the reader's use. */
+    /** {@code logFile} is free for the reader's use, and is a sibling of the workers' state directories. */
     AssignmentReader openAssignmentReader(Job job, Admin admin, Path logFile);
 }

@@ -1,10 +1,12 @@
 package dev.attest.bench.testbed;
 
 import dev.attest.bench.system.AssignmentReader;
+import dev.attest.bench.system.AttestSystem;
 import dev.attest.bench.system.Job;
 import dev.attest.bench.system.SystemUnderTest;
 import dev.attest.bench.system.WorkerSpec;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.PaymentSource;
 import java.io.IOException;
@@ -17,10 +19,12 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** One system on one input topic: its workers, their state directories and its output. */
 public final class Deployment implements AutoCloseable {
     private static final String CHECKED_OFFSETS_FILE = "checked-offsets";
+    private static final String IMPORTED_FILE = "imported";
 
     private final Testbed testbed;
     private final SystemUnderTest system;
@@ -73,8 +77,12 @@ public final class Deployment implements AutoCloseable {
     /** Starts worker {@code index} on the state that it had before, if any. */
     public ChildProcess startWorker(
             int index, Cores cores, int threadCount, int standbyCount, WorkerSpec.Traffic traffic) {
-        List<String> command =
-                system.createCommand(new WorkerSpec(job, getStateDirectory(index), threadCount, standbyCount, traffic));
+        List<String> command = system.createCommand(new WorkerSpec(
+                job.withBootstrapServers(testbed.getWorkerBootstrapServers()),
+                getStateDirectory(index),
+                threadCount,
+                standbyCount,
+                traffic));
         ChildProcess worker = new ChildProcess(
                 cores.confineCommand(command),
                 Map.of("JAVA_HOME", System.getProperty("java.home")),
@@ -101,27 +109,50 @@ public final class Deployment implements AutoCloseable {
         workers.clear();
     }
 
-    /** Imports the IDs, if any. Then processes all input, and at least one window of it, with {@code workerCount} workers on all cores. */
-    public void fillState(ResultCheck check, int workerCount, int standbyCount) {
-        boolean needsImport = getImportedIdCount() > 0 && input.getTopic().sumEndOffsets() == 0;
-        int threadCount =
-                Math.max(1, Math.min(job.partitionCount(), testbed.getAllCores().size() * 2 / 3) / workerCount);
-        for (int index = 0; index < workerCount; index++) {
-            startWorker(index, testbed.getAllCores(), threadCount, standbyCount, WorkerSpec.Traffic.BACKLOG);
+    /** Imports the IDs, if any, unless an earlier run has. All systems that share an input must do so before any fills it. */
+    public void importIds(int workerCount, int standbyCount) throws IOException {
+        Path marker = directory.resolve(IMPORTED_FILE);
+        if (getImportedIdCount() == 0 || Files.exists(marker)) {
+            return;
         }
+        if (input.getTopic().sumEndOffsets() > 0) {
+            throw new IllegalArgumentException("--imported-ids needs a new --directory for system " + system.name()
+                    + ", because topic " + job.inputTopic() + " already has input");
+        }
+        if (system instanceof AttestSystem attest) {
+            startOnAllCores(workerCount, standbyCount);
+            testbed.runOnAllCores(() -> new AttestImport(testbed, job, attest.launcher())
+                    .importIds(
+                            input.getWorkload(),
+                            getImportedIdCount(),
+                            () -> workers.values().forEach(ChildProcess::requireAlive)));
+            stopWorkers();
+        } else {
+            testbed.runOnAllCores(() -> new StreamsImport(testbed, job, input.getWorkload(), getImportedIdCount())
+                    .importIds(IntStream.range(0, workerCount)
+                            .mapToObj(this::getStateDirectory)
+                            .toList()));
+        }
+        Files.createFile(marker);
+    }
+
+    /** Processes all input, and at least one window of it, with {@code workerCount} workers on all cores. */
+    public void fillState(ResultCheck check, int workerCount, int standbyCount) {
+        startOnAllCores(workerCount, standbyCount);
         testbed.runOnAllCores(() -> {
-            if (needsImport) {
-                new IdImport(testbed, job, system.findImporter().orElseThrow())
-                        .importIds(
-                                input.getWorkload(),
-                                getImportedIdCount(),
-                                () -> workers.values().forEach(ChildProcess::requireAlive));
-            }
             input.extendTo(input.getLiveIdCount());
             waitForResults(check);
         });
         stopWorkers();
         check.checkAndDeleteResults();
+    }
+
+    private void startOnAllCores(int workerCount, int standbyCount) {
+        int threadCount =
+                Math.max(1, Math.min(job.partitionCount(), testbed.getAllCores().size() * 2 / 3) / workerCount);
+        for (int index = 0; index < workerCount; index++) {
+            startWorker(index, testbed.getAllCores(), threadCount, standbyCount, WorkerSpec.Traffic.BACKLOG);
+        }
     }
 
     /** Runs {@link ResultCheck#checkAllInputs}, but fails as soon as every worker has exited. */
@@ -172,12 +203,21 @@ public final class Deployment implements AutoCloseable {
                 .toList();
     }
 
+    /** Deletes the state directories and the changelog. The logs stay. */
+    public void deleteState(int workerCount) {
+        IntStream.range(0, workerCount).mapToObj(this::getStateDirectory).forEach(Host::deleteDirectory);
+        ClusterAdmin.getResult(testbed.getCluster()
+                .getAdmin()
+                .deleteTopics(listChangelogTopics().stream().map(Topic::name).toList())
+                .all());
+    }
+
     @Override
     public void close() {
         killWorkers();
     }
 
     public long getImportedIdCount() {
-        return system.findImporter().isPresent() ? input.getImportedIdCount() : 0;
+        return system.canImportIds() ? input.getImportedIdCount() : 0;
     }
 }

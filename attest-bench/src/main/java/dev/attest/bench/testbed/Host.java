@@ -64,6 +64,10 @@ public final class Host {
                 ";");
     }
 
+    static void loadIntoPageCache(Path directory) {
+        runCommand("find", directory.toString(), "-type", "f", "-exec", "cat", "{}", "+");
+    }
+
     public static void deleteDirectory(Path directory) {
         runCommand("rm", "-rf", "--", directory.toString());
     }

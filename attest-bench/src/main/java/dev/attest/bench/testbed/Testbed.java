@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The brokers and the division of the machine. Measured workers get the first of the cores that this process may use.
@@ -23,8 +24,14 @@ public final class Testbed implements AutoCloseable {
     private final Cores workerCores;
     private final Cores otherCores;
     private final LocalCluster cluster;
+    private final @Nullable WorkerNetwork workerNetwork;
 
     public Testbed(TestbedOptions options, int brokerCount, int workerCoreCount) throws IOException {
+        this(options, brokerCount, workerCoreCount, false);
+    }
+
+    /** {@code hasProxy} enables {@link #getWorkerNetwork}. */
+    public Testbed(TestbedOptions options, int brokerCount, int workerCoreCount, boolean hasProxy) throws IOException {
         if (options.liveIdCount < MIN_LIVE_ID_COUNT) {
             throw new IllegalArgumentException(
                     "--live-ids is " + options.liveIdCount + "; expected at least " + MIN_LIVE_ID_COUNT);
@@ -55,11 +62,23 @@ public final class Testbed implements AutoCloseable {
                 .withProperty("transaction.abort.timed.out.transaction.cleanup.interval.ms", "250")
                 .withProperty("group.min.session.timeout.ms", "1000");
         Path brokerDirectory = Objects.requireNonNullElse(options.brokerDirectory, directory);
-        cluster = LocalCluster.start(brokerDirectory.resolve("brokers-" + brokerCount), brokerCount, brokers);
+        workerNetwork = hasProxy ? new WorkerNetwork(brokerCount) : null;
+        cluster = LocalCluster.start(
+                brokerDirectory.resolve("brokers-" + brokerCount),
+                brokerCount,
+                workerNetwork == null ? brokers : workerNetwork.addListener(brokers));
     }
 
     public LocalCluster getCluster() {
         return cluster;
+    }
+
+    public WorkerNetwork getWorkerNetwork() {
+        return Objects.requireNonNull(workerNetwork, "the testbed was created without hasProxy");
+    }
+
+    String getWorkerBootstrapServers() {
+        return workerNetwork == null ? cluster.getBootstrapServers() : workerNetwork.getBootstrapServers();
     }
 
     public Cores getWorkerCores() {
@@ -98,6 +117,9 @@ public final class Testbed implements AutoCloseable {
             Host.sleep(Duration.ofSeconds(7));
         }
         cluster.close();
+        if (workerNetwork != null) {
+            workerNetwork.close();
+        }
         allCores.confineProcess(ProcessHandle.current());
         if (isTemporary) {
             Host.deleteDirectory(directory);

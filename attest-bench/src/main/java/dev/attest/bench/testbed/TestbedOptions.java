@@ -21,7 +21,7 @@ public final class TestbedOptions {
             names = "--imported-ids",
             paramLabel = "N",
             description =
-                    "IDs that attest imports before --live-ids, which is much faster. Its event time is then the clock, so no ID expires. The peers have no import and keep the smaller state (default: 0).")
+                    "IDs that are bulk-loaded before --live-ids, which is much faster. Event time is then the clock, so no ID expires. Flink has no import and keeps the smaller state (default: 0).")
     public long importedIdCount;
 
     @Option(names = "--table", paramLabel = "FILE", description = "Receives the table, again after each measurement.")

@@ -77,6 +77,9 @@ public final class ThroughputCommand implements Callable<Integer> {
         for (SystemUnderTest system : systems) {
             Deployment deployment = new Deployment(testbed, system, input);
             deployments.add(deployment);
+            deployment.importIds(1, 0);
+        }
+        for (Deployment deployment : deployments) {
             if (!deployment.isFilled()) {
                 fillAndMeasureSize(deployment, scenario);
             }

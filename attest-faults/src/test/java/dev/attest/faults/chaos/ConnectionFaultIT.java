@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.config.AttestConfig;
-import dev.attest.faults.chaos.ProxyRule.Action;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.proxy.ProxyRule;
+import dev.attest.harness.proxy.ProxyRule.Action;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;

@@ -3,12 +3,13 @@ package dev.attest.faults.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.cli.status.StatusSource;
-import dev.attest.faults.chaos.ProxyRule.Action;
-import dev.attest.faults.chaos.ProxyRule.Request;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Directories;
+import dev.attest.harness.proxy.ProxyRule;
+import dev.attest.harness.proxy.ProxyRule.Action;
+import dev.attest.harness.proxy.ProxyRule.Request;
 import dev.attest.log.LogException;
 import java.io.IOException;
 import java.nio.file.Files;

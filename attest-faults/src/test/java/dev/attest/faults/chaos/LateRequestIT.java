@@ -3,13 +3,14 @@ package dev.attest.faults.chaos;
 import static dev.attest.harness.cluster.ClusterAdmin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.chaos.ProxyRule.Action;
-import dev.attest.faults.chaos.ProxyRule.Request;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.faults.process.Transactions;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.load.Workload;
+import dev.attest.harness.proxy.ProxyRule;
+import dev.attest.harness.proxy.ProxyRule.Action;
+import dev.attest.harness.proxy.ProxyRule.Request;
 import dev.attest.task.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;

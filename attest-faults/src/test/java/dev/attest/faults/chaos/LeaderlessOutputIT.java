@@ -4,11 +4,12 @@ import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static dev.attest.harness.cluster.ClusterAdmin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.chaos.ProxyRule.Action;
 import dev.attest.faults.log.KafkaFixture;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.load.Workload;
+import dev.attest.harness.proxy.ProxyRule;
+import dev.attest.harness.proxy.ProxyRule.Action;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

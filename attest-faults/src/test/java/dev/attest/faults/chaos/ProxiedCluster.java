@@ -4,23 +4,18 @@ import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.FreePorts;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.proxy.KafkaProxy;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Brokers that advertise the ports of a proxy. Clients and replication go through it; the controller quorum does not. */
 record ProxiedCluster(LocalCluster cluster, KafkaProxy proxy) implements AutoCloseable {
     static ProxiedCluster start(Path directory, int brokerCount, BrokerOptions options) {
         // A broker's ID is the last digit of its proxy port.
-        int portPrefix = IntStream.generate(() -> FreePorts.choosePort() / 10)
-                .filter(prefix -> IntStream.range(0, brokerCount).allMatch(id -> FreePorts.isFree(10 * prefix + id)))
-                .findFirst()
-                .orElseThrow();
-        List<Integer> brokerPorts = Stream.generate(FreePorts::choosePort)
-                .filter(port -> port / 10 != portPrefix)
-                .limit(brokerCount)
-                .toList();
+        int portPrefix = FreePorts.choosePortPrefix();
+        List<Integer> brokerPorts =
+                Stream.generate(FreePorts::choosePort).limit(brokerCount).toList();
         KafkaProxy proxy = new KafkaProxy();
         for (int id = 0; id < brokerCount; id++) {
             proxy.addBroker(id, 10 * portPrefix + id, brokerPorts.get(id));

@@ -71,7 +71,9 @@ public record BrokerNode(
         addIdentity(properties);
         addReplication(properties);
         addTuning(properties);
-        properties.putAll(options.properties());
+        options.properties()
+                .forEach((name, value) ->
+                        properties.put(name, value.replace("{default}", properties.getProperty(name, ""))));
         Path file = directory.resolve("server.properties");
         try {
             Files.createDirectories(directory);

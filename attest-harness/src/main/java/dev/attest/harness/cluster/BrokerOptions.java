@@ -32,7 +32,7 @@ public record BrokerOptions(boolean fsync, Map<String, String> properties, Strin
         return new BrokerOptions(enabled, properties, classPath, jvmOptions);
     }
 
-    /** In {@code value}, a cluster replaces {@code {port}} with the broker's port and {@code {id}} with its ID. */
+    /** In {@code value}, a cluster replaces {@code {port}} with the broker's port, {@code {id}} with its ID, and {@code {default}} with the value that {@link BrokerNode} would set. */
     public BrokerOptions withProperty(String name, String value) {
         Map<String, String> extended = new TreeMap<>(properties);
         extended.put(name, value);

@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** Chooses ports below the ephemeral range, so that no outgoing connection takes the port of a killed server. */
 public final class FreePorts {
@@ -25,6 +26,18 @@ public final class FreePorts {
             }
         }
         throw new IllegalStateException("no free port between " + FIRST_PORT + " and " + LAST_PORT);
+    }
+
+    /** Chooses ten ports that differ only in their last digit, and returns the other digits. */
+    public static int choosePortPrefix() {
+        while (true) {
+            int chosenPort = choosePort();
+            int prefix = chosenPort / 10;
+            if (IntStream.range(10 * prefix, 10 * prefix + 10)
+                    .allMatch(port -> port == chosenPort || (CHOSEN.add(port) && isFree(port)))) {
+                return prefix;
+            }
+        }
     }
 
     public static boolean isFree(int port) {

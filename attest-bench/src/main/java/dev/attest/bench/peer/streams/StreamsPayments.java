@@ -1,10 +1,13 @@
 package dev.attest.bench.peer.streams;
 
 import dev.attest.bench.peer.PeerArguments;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.CloseOptions;
@@ -23,7 +26,7 @@ import org.apache.kafka.streams.state.Stores;
 public final class StreamsPayments {
     private StreamsPayments() {}
 
-    public static void main(String[] arguments) throws InterruptedException {
+    public static void main(String[] arguments) throws InterruptedException, IOException {
         Properties properties = createTunedProperties();
         properties.putAll(PeerArguments.parse(arguments));
         KafkaStreams streams = new KafkaStreams(buildTopology(properties), properties);
@@ -40,7 +43,14 @@ public final class StreamsPayments {
                 .withGroupMembershipOperation(CloseOptions.GroupMembershipOperation.LEAVE_GROUP);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> streams.close(closeOptions)));
         streams.start();
-        failed.await();
+        LagFile lagFile = new LagFile(Path.of(properties.getProperty("state.dir", "state")));
+        boolean hasStandbys =
+                !properties.getProperty("num.standby.replicas", "0").equals("0");
+        do {
+            if (hasStandbys) {
+                lagFile.writeLag(streams);
+            }
+        } while (!failed.await(1, TimeUnit.SECONDS));
         System.exit(1);
     }
 

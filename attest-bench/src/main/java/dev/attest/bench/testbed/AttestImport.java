@@ -15,7 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 
 /** Fills a running attest application through {@code attest load --import}, which needs no input and gives no results. */
-record IdImport(Testbed testbed, Job job, Path launcher) {
+record AttestImport(Testbed testbed, Job job, Path launcher) {
     /** Senders pause above this many unapplied batches of 256 KiB, which bounds the size of the import topic. */
     private static final long MAX_PENDING_BATCH_COUNT = 1_000;
 

@@ -1,4 +1,4 @@
-package dev.attest.faults.chaos;
+package dev.attest.harness.proxy;
 
 import java.util.List;
 import java.util.Set;
@@ -9,8 +9,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /** A fault that a {@link KafkaProxy} applies to the requests that match, until the rule is closed. */
-final class ProxyRule implements AutoCloseable {
-    enum Action {
+public final class ProxyRule implements AutoCloseable {
+    public enum Action {
         /** Closes the connection instead of forwarding the request. */
         DROP_REQUEST,
         /** Closes the connection after the broker has handled the request. */
@@ -25,13 +25,13 @@ final class ProxyRule implements AutoCloseable {
     }
 
     /** {@code fetchWaitMs} is 0 for a request other than a fetch. */
-    record Request(int brokerId, String clientId, ApiKeys apiKey, int fetchWaitMs) {
-        boolean isFrom(String workerName) {
+    public record Request(int brokerId, String clientId, ApiKeys apiKey, int fetchWaitMs) {
+        public boolean isFrom(String workerName) {
             return clientId.startsWith(workerName + "-");
         }
 
         /** Returns whether this is a request of type {@code expected} from the transaction writer of a worker. */
-        boolean isTransactional(ApiKeys expected) {
+        public boolean isTransactional(ApiKeys expected) {
             return apiKey == expected && clientId.contains("-commit-");
         }
     }
@@ -49,16 +49,16 @@ final class ProxyRule implements AutoCloseable {
         this.maxMatchCount = maxMatchCount;
     }
 
-    Action getAction() {
+    public Action getAction() {
         return action;
     }
 
-    synchronized int getMatchCount() {
+    public synchronized int getMatchCount() {
         return matchCount;
     }
 
     /** Returns the error codes in each broker response to a request that this rule has held. */
-    List<Set<Errors>> getResponses() {
+    public List<Set<Errors>> getResponses() {
         return responses;
     }
 

@@ -1,7 +1,7 @@
-package dev.attest.faults.chaos;
+package dev.attest.harness.proxy;
 
-import dev.attest.faults.chaos.ProxyRule.Action;
-import dev.attest.faults.chaos.ProxyRule.Request;
+import dev.attest.harness.proxy.ProxyRule.Action;
+import dev.attest.harness.proxy.ProxyRule.Request;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -27,7 +27,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** Forwards Kafka requests between loopback ports, and drops or holds those that match a {@link ProxyRule}. */
-final class KafkaProxy implements AutoCloseable {
+public final class KafkaProxy implements AutoCloseable {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
     private record Exchange(RequestHeader header, Request request, List<ProxyRule> holdingRules) {}
@@ -43,12 +43,12 @@ final class KafkaProxy implements AutoCloseable {
     private volatile long connectionDelayMs;
 
     /** Delays the first request of each new connection, as TLS and SASL handshakes do on a slow network. */
-    void setConnectionDelayMs(long connectionDelayMs) {
+    public void setConnectionDelayMs(long connectionDelayMs) {
         this.connectionDelayMs = connectionDelayMs;
     }
 
     /** Starts to forward {@code proxyPort} to {@code brokerPort}. */
-    void addBroker(int brokerId, int proxyPort, int brokerPort) {
+    public void addBroker(int brokerId, int proxyPort, int brokerPort) {
         try {
             ServerSocket server = new ServerSocket(proxyPort, 256, LOOPBACK);
             servers.add(server);
@@ -58,14 +58,14 @@ final class KafkaProxy implements AutoCloseable {
         }
     }
 
-    ProxyRule addRule(Action action, Predicate<Request> filter, int maxMatchCount) {
+    public ProxyRule addRule(Action action, Predicate<Request> filter, int maxMatchCount) {
         ProxyRule rule = new ProxyRule(action, filter, maxMatchCount);
         rules.removeIf(ProxyRule::isClosed);
         rules.add(rule);
         return rule;
     }
 
-    ProxyRule addRule(Action action, Predicate<Request> filter) {
+    public ProxyRule addRule(Action action, Predicate<Request> filter) {
         return addRule(action, filter, Integer.MAX_VALUE);
     }
 
