@@ -49,17 +49,19 @@ final class StreamsImport {
     private final PaymentSource source;
     private final int idCount;
     private final int coreCount;
+    private final short[] partitions;
     private final long firstStampSeconds = Instant.now().minus(STAMP_SPAN).getEpochSecond();
 
     StreamsImport(Testbed testbed, Job job, Workload workload, long idCount) {
         this.job = job;
         this.idCount = Math.toIntExact(idCount);
+        partitions = new short[this.idCount];
         changelog = new Topic(testbed.getCluster(), StreamsSystem.getIdChangelogTopic(job), job.partitionCount());
         source = new PaymentSource(workload.withIdStyle(IdStyle.UUID));
         coreCount = testbed.getAllCores().size();
     }
 
-    /** The assignment is not known yet, so each of {@code stateDirectories} gets every task. Needs 8 bytes of heap per ID. */
+    /** The assignment is not known yet, so each of {@code stateDirectories} gets every task. Needs 12 bytes of heap per ID. */
     void importIds(List<Path> stateDirectories) {
         // All keys are distinct, so the log cleaners would spend minutes of the measurement without freeing anything.
         ClusterAdmin.createTopic(
@@ -67,12 +69,27 @@ final class StreamsImport {
                 changelog.name(),
                 job.partitionCount(),
                 Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", Long.toString(Job.WINDOW.toMillis())));
+        runInParallel(
+                IntStream.range(0, coreCount)
+                        .<Runnable>mapToObj(share -> () -> computePartitions(share))
+                        .toList(),
+                coreCount);
         int senderCount = Math.max(1, coreCount / CORES_PER_SENDER);
         List<Runnable> steps = new ArrayList<>();
         IntStream.range(0, senderCount).forEach(sender -> steps.add(() -> sendChanges(sender, senderCount)));
         IntStream.range(0, job.partitionCount())
                 .forEach(partition -> steps.add(() -> writeStore(partition, stateDirectories)));
-        ExecutorService executor = Executors.newFixedThreadPool(coreCount + senderCount);
+        runInParallel(steps, coreCount + senderCount);
+        long recordCount = changelog.sumEndOffsets();
+        if (recordCount != idCount) {
+            throw new IllegalStateException(changelog.name() + " has " + recordCount + " records; expected " + idCount);
+        }
+        // RocksDB evicts a file from the page cache when it is written for ingestion, but not when a worker writes it.
+        Host.loadIntoPageCache(stateDirectories.get(0));
+    }
+
+    private static void runInParallel(List<Runnable> steps, int threadCount) {
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount);
         try {
             steps.stream()
                     .map(step -> CompletableFuture.runAsync(step, executor))
@@ -81,12 +98,12 @@ final class StreamsImport {
         } finally {
             executor.shutdownNow();
         }
-        long recordCount = changelog.sumEndOffsets();
-        if (recordCount != idCount) {
-            throw new IllegalStateException(changelog.name() + " has " + recordCount + " records; expected " + idCount);
+    }
+
+    private void computePartitions(long share) {
+        for (int index = (int) (idCount * share / coreCount); index < idCount * (share + 1) / coreCount; index++) {
+            partitions[index] = (short) (Utils.toPositive(Utils.murmur2(getMerchant(index))) % job.partitionCount());
         }
-        // RocksDB evicts a file from the page cache when it is written for ingestion, but not when a worker writes it.
-        Host.loadIntoPageCache(stateDirectories.get(0));
     }
 
     /** Sends every {@code stride}-th ID in the order of arrival, since sorted keys would make a restore faster. */
@@ -102,7 +119,10 @@ final class StreamsImport {
             for (long index = firstIndex; index < idCount; index += stride) {
                 byte[] merchant = getMerchant(index);
                 producer.send(new ProducerRecord<>(
-                        changelog.name(), getPartition(merchant), encodeKey(merchant, index), encodeValue(index)));
+                        changelog.name(),
+                        (int) partitions[(int) index],
+                        encodeKey(merchant, index),
+                        encodeValue(index)));
             }
         }
     }
@@ -137,8 +157,8 @@ final class StreamsImport {
     private Collection<IntStream.Builder> groupIndexes(int partition) {
         Map<Bytes, IntStream.Builder> groups = new HashMap<>();
         for (int index = 0; index < idCount; index++) {
-            byte[] merchant = getMerchant(index);
-            if (getPartition(merchant) == partition) {
+            if (partitions[index] == partition) {
+                byte[] merchant = getMerchant(index);
                 byte[] prefix = Arrays.copyOf(encodeKey(merchant, index), merchant.length + 2);
                 prefix[prefix.length - 1] &= (byte) 0xf0;
                 groups.computeIfAbsent(Bytes.wrap(prefix), unused -> IntStream.builder())
@@ -150,10 +170,6 @@ final class StreamsImport {
 
     private byte[] getMerchant(long index) {
         return source.getMerchantId(index).getBytes(UTF_8);
-    }
-
-    private int getPartition(byte[] merchant) {
-        return Utils.toPositive(Utils.murmur2(merchant)) % job.partitionCount();
     }
 
     private byte[] encodeKey(byte[] merchant, long index) {
