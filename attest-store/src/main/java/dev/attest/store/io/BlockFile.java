@@ -5,6 +5,7 @@ import dev.attest.store.StoreException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ public final class BlockFile implements AutoCloseable {
     private static final int MAGIC = 0x4E555241;
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_BLOCKS_PER_READ = 16;
+    private static final int CHECKSUM_PREFIX_BYTES = 16;
     private static final Logger LOG = LoggerFactory.getLogger(BlockFile.class);
 
     private final Path path;
@@ -127,34 +129,50 @@ public final class BlockFile implements AutoCloseable {
     /** Verifies the blocks from {@code firstBlockIndex} up to {@code endBlockIndex} as the device holds them. */
     public void verifyBlocks(long firstBlockIndex, long endBlockIndex) {
         if (firstBlockIndex < endBlockIndex) {
-            scanBlocks(firstBlockIndex, endBlockIndex, false, (block, blockIndex) -> {});
+            scanBlocks(firstBlockIndex, endBlockIndex, false, (chunk, blockIndex) -> {});
         }
     }
 
-    /** Passes each block of a range that is read only once to {@code blocks}, with its index. The array is reused. */
-    public void scanBlocks(long firstBlockIndex, long endBlockIndex, ObjLongConsumer<byte[]> blocks) {
-        scanBlocks(firstBlockIndex, endBlockIndex, true, blocks);
+    /**
+     * Passes a range that is read only once to {@code chunks}, each chunk with the index of its first block. A chunk
+     * holds verified blocks, {@link #BLOCK_BYTES} apart, and is valid during its call.
+     */
+    public void scanBlocks(long firstBlockIndex, long endBlockIndex, ObjLongConsumer<ByteBuffer> chunks) {
+        scanBlocks(firstBlockIndex, endBlockIndex, true, chunks);
     }
 
     private void scanBlocks(
-            long firstBlockIndex, long endBlockIndex, boolean mayUseCache, ObjLongConsumer<byte[]> blocks) {
+            long firstBlockIndex, long endBlockIndex, boolean mayUseCache, ObjLongConsumer<ByteBuffer> chunks) {
         checkBlockIndex(firstBlockIndex);
         checkBlockIndex(endBlockIndex - 1);
         long end = getDiskPosition(endBlockIndex);
-        byte[] block = new byte[BLOCK_BYTES];
         long[] nextIndex = {firstBlockIndex};
         try {
             file.scanRange(firstBlockIndex * BLOCK_BYTES, end, mayUseCache, chunk -> {
-                while (chunk.hasRemaining()) {
-                    int byteCount = Math.min(BLOCK_BYTES, chunk.remaining());
-                    chunk.get(block, 0, byteCount);
-                    verifyChecksum(nextIndex[0], block, 0, byteCount - 4);
-                    blocks.accept(block, nextIndex[0]++);
-                }
+                long chunkIndex = nextIndex[0];
+                nextIndex[0] = verifyChunk(chunk, chunkIndex);
+                chunks.accept(chunk, chunkIndex);
             });
         } catch (IOException e) {
             throw describeReadFailure(nextIndex[0], end, e);
         }
+    }
+
+    /** Returns the index after the last block. Neither copies nor allocates per block, because a new JVM runs this. */
+    private long verifyChunk(ByteBuffer chunk, long firstBlockIndex) {
+        ByteBuffer payload = chunk.duplicate();
+        ByteBuffer checksums = chunk.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+        CRC32C checksum = new CRC32C();
+        byte[] prefix = new byte[CHECKSUM_PREFIX_BYTES];
+        int chunkBytes = chunk.limit();
+        long blockIndex = firstBlockIndex;
+        for (int start = 0; start < chunkBytes; start += BLOCK_BYTES, blockIndex++) {
+            int end = Math.min(start + BLOCK_BYTES, chunkBytes) - 4;
+            startChecksum(checksum, prefix, reference.id(), blockIndex);
+            checksum.update(payload.limit(end).position(start));
+            requireChecksum(blockIndex, (int) checksum.getValue(), checksums.getInt(end));
+        }
+        return blockIndex;
     }
 
     /** Makes later reads fast, by reading the whole file into the page cache unless it is there. */
@@ -177,13 +195,17 @@ public final class BlockFile implements AutoCloseable {
     }
 
     static int computeChecksum(long fileId, long blockIndex, byte[] payload, int offset, int length) {
-        byte[] prefix = new byte[16];
-        Bytes.putLong(prefix, 0, fileId);
-        Bytes.putLong(prefix, 8, blockIndex);
         CRC32C checksum = new CRC32C();
-        checksum.update(prefix, 0, prefix.length);
+        startChecksum(checksum, new byte[CHECKSUM_PREFIX_BYTES], fileId, blockIndex);
         checksum.update(payload, offset, length);
         return (int) checksum.getValue();
+    }
+
+    private static void startChecksum(CRC32C checksum, byte[] prefix, long fileId, long blockIndex) {
+        Bytes.putLong(prefix, 0, fileId);
+        Bytes.putLong(prefix, 8, blockIndex);
+        checksum.reset();
+        checksum.update(prefix, 0, prefix.length);
     }
 
     static byte[] encodeFooter(FileReference reference) {
@@ -212,7 +234,10 @@ public final class BlockFile implements AutoCloseable {
 
     private void verifyChecksum(long blockIndex, byte[] array, int offset, int length) {
         int actual = computeChecksum(reference.id(), blockIndex, array, offset, length);
-        int expected = Bytes.getInt(array, offset + length);
+        requireChecksum(blockIndex, actual, Bytes.getInt(array, offset + length));
+    }
+
+    private void requireChecksum(long blockIndex, int actual, int expected) {
         if (actual != expected) {
             throw new CorruptionException(
                     "block %d of %s has checksum %08x, expected %08x".formatted(blockIndex, path, actual, expected));

@@ -44,7 +44,7 @@ final class BloomFilter {
         file.scanBlocks(
                 firstBlock,
                 firstBlock + layout.getFilterBlockCount(),
-                (block, blockIndex) -> filter.decodeBlock((int) (blockIndex - firstBlock), block));
+                (chunk, blockIndex) -> filter.decodeChunk((int) (blockIndex - firstBlock), chunk));
         return filter;
     }
 
@@ -104,9 +104,7 @@ final class BloomFilter {
     /** Returns a filter with the first {@code newWordCount} words of each line. */
     BloomFilter truncateLines(int newWordCount) {
         BloomFilter result = new BloomFilter(lineCount, newWordCount);
-        for (int line = 0; line < lineCount; line++) {
-            System.arraycopy(words, line * wordCount, result.words, line * newWordCount, newWordCount);
-        }
+        result.copyLines(words, words.length, wordCount, 0);
         return result;
     }
 
@@ -121,16 +119,25 @@ final class BloomFilter {
         }
     }
 
-    private void decodeBlock(int block, byte[] buffer) {
-        int firstLine = block * LINES_PER_BLOCK;
-        int blockLineCount = Math.min(LINES_PER_BLOCK, lineCount - firstLine);
-        LongBuffer source = wrapWords(buffer);
-        if (wordCount == WORDS_PER_LINE) {
-            source.get(words, firstLine * wordCount, blockLineCount * wordCount);
-            return;
+    private void decodeChunk(int firstBlock, ByteBuffer chunk) {
+        LongBuffer source = chunk.duplicate().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+        long[] lines = new long[LINES_PER_BLOCK * WORDS_PER_LINE];
+        int firstLine = firstBlock * LINES_PER_BLOCK;
+        for (int start = 0; start < source.limit(); start += BlockFile.BLOCK_BYTES / 8, firstLine += LINES_PER_BLOCK) {
+            int blockWordCount = Math.min(LINES_PER_BLOCK, lineCount - firstLine) * WORDS_PER_LINE;
+            if (wordCount == WORDS_PER_LINE) {
+                source.get(start, words, firstLine * wordCount, blockWordCount);
+            } else {
+                source.get(start, lines, 0, blockWordCount);
+                copyLines(lines, blockWordCount, WORDS_PER_LINE, firstLine);
+            }
         }
-        for (int line = 0; line < blockLineCount; line++) {
-            source.get(line * WORDS_PER_LINE, words, (firstLine + line) * wordCount, wordCount);
+    }
+
+    /** Copies the leading words of each line in the first {@code length} words of {@code source}. */
+    private void copyLines(long[] source, int length, int sourceWordCount, int firstLine) {
+        for (int start = 0, end = firstLine * wordCount; start < length; start += sourceWordCount, end += wordCount) {
+            System.arraycopy(source, start, words, end, wordCount);
         }
     }
 
