@@ -36,6 +36,19 @@ public final class ConnectionOptions {
     @Nullable
     Path configFile;
 
+    /** Returns false if {@code name} is not one of these options. */
+    public boolean setOption(String name, String value) {
+        switch (name) {
+            case "--bootstrap-server" -> bootstrapServers = value;
+            case "--application-id" -> applicationId = value;
+            case "--config" -> configFile = Path.of(value);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the settings of the file and the options, unvalidated and mutable. */
     public Map<String, Object> readSettings() {
         Map<String, Object> settings = configFile == null ? new TreeMap<>() : AttestConfig.readProperties(configFile);

@@ -19,6 +19,19 @@ public final class JobOptions {
             description = "How long a payment ID is remembered. Default: 7d.")
     public Duration window = Duration.ofDays(7);
 
+    /** Returns false if {@code name} is not one of these options. */
+    public boolean setOption(String name, String value) {
+        switch (name) {
+            case "--input" -> inputTopic = value;
+            case "--output" -> outputTopic = value;
+            case "--window" -> window = Durations.parseDuration(value);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public Application createApplication() {
         return Payments.createApplication(inputTopic, outputTopic, window);
     }

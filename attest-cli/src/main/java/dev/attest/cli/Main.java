@@ -59,13 +59,16 @@ public final class Main {
     }
 
     static int execute(String... arguments) {
-        boolean isWorker = arguments.length > 0 && arguments[0].equals("payments");
-        if (isWorker) {
+        if (arguments.length > 0 && arguments[0].equals("payments")) {
             Preloader.startIfCoreIsSpare();
+            PaymentsCommand worker =
+                    PaymentsCommand.parsePlainArguments(List.of(arguments).subList(1, arguments.length));
+            if (worker != null) {
+                return runWorker(worker);
+            }
         }
         CommandLine commandLine = new CommandLine(new Main());
-        // A restarting worker does not pay for reflection on the other commands.
-        (isWorker ? List.of(PaymentsCommand.class) : listCommands()).forEach(commandLine::addSubcommand);
+        listCommands().forEach(commandLine::addSubcommand);
         return commandLine
                 .registerConverter(Duration.class, Durations::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -73,6 +76,14 @@ public final class Main {
                 .setParameterExceptionHandler((error, unused) -> reportUsageError(error))
                 .setExecutionExceptionHandler((error, command, parseResult) -> reportError(error))
                 .execute(arguments);
+    }
+
+    private static int runWorker(PaymentsCommand worker) {
+        try {
+            return worker.call();
+        } catch (RuntimeException e) {
+            return reportError(e);
+        }
     }
 
     /** Prints {@code error} and returns its exit code. Only an unexpected error gets a stack trace. */

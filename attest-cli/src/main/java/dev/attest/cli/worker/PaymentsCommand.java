@@ -10,7 +10,11 @@ import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,6 +60,44 @@ public final class PaymentsCommand implements Callable<Integer> {
 
     @Mixin
     HttpOptions http = new HttpOptions();
+
+    /**
+     * Parses the arguments after the command's name without picocli, whose start delays a restart (journal/start-up.md).
+     * Returns null unless they are distinct options with valid values, so that picocli gives the help and every error.
+     */
+    public static @Nullable PaymentsCommand parsePlainArguments(List<String> arguments) {
+        PaymentsCommand command = new PaymentsCommand();
+        Set<String> names = new HashSet<>();
+        for (Iterator<String> remaining = arguments.iterator(); remaining.hasNext(); ) {
+            String[] parts = remaining.next().split("=", 2);
+            String value = parts.length == 2 ? parts[1] : remaining.hasNext() ? remaining.next() : "";
+            try {
+                if (value.isEmpty()
+                        || value.startsWith("-")
+                        || !names.add(parts[0])
+                        || !command.setOption(parts[0], value)) {
+                    return null;
+                }
+            } catch (RuntimeException e) {
+                return null;
+            }
+        }
+        return command;
+    }
+
+    private boolean setOption(String name, String value) {
+        switch (name) {
+            case "--state-directory" -> stateDirectory = Path.of(value);
+            case "--threads" -> threadCount = Integer.valueOf(value);
+            case "--standby-replicas" -> standbyCount = Integer.valueOf(value);
+            case "--name" -> workerName = value;
+            case "--zone" -> zone = value;
+            default -> {
+                return connection.setOption(name, value) || job.setOption(name, value) || http.setOption(name, value);
+            }
+        }
+        return true;
+    }
 
     @Override
     public Integer call() {
