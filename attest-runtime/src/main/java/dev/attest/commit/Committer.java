@@ -20,6 +20,7 @@ public final class Committer implements AutoCloseable {
     private final Log log;
     private final WorkerSettings settings;
     private final Scheduling scheduling;
+    private final InputDeferral deferral;
     private final RandomGenerator random;
     private final CommitListener listener;
     private final Backoff sessionBackoff = new Backoff(50, 1_000);
@@ -34,7 +35,8 @@ public final class Committer implements AutoCloseable {
     private long lastFailureMs;
 
     public Committer(
-            Log log, WorkerSettings settings, Scheduling scheduling, RandomGenerator random, CommitListener listener) {
+            Log log, WorkerSettings settings, Scheduling scheduling, InputDeferral deferral, RandomGenerator random, CommitListener listener) {
+        this.deferral = deferral;
         this.log = log;
         this.settings = settings;
         this.scheduling = scheduling;
@@ -56,6 +58,13 @@ public final class Committer implements AutoCloseable {
     /** Starts the next transaction without waiting for the commit interval. */
     public void requestCommit() {
         nextCommitMs = Long.MIN_VALUE;
+        deferral.suspend();
+    }
+
+    /** Fetches the input that waits for the next commit, and returns whether the tasks have processed it. */
+    public boolean pollDeferredInput() {
+        deferral.suspend();
+        return deferral.pollInput();
     }
 
     /** Returns whether tasks must stop staging until the next transaction has started. */
@@ -115,10 +124,10 @@ public final class Committer implements AutoCloseable {
             return false;
         }
         preparation = null;
+        nextCommitMs = deferral.scheduleNextCommit();
         transaction = Transaction.start(staged, current, scheduling);
         staged.clear();
         stagedBytes = 0;
-        nextCommitMs = nowMs + settings.commitIntervalMs();
         if (transaction != null) {
             stalledSinceMs = Math.min(stalledSinceMs, nowMs);
         }
@@ -127,7 +136,7 @@ public final class Committer implements AutoCloseable {
 
     /** When Kafka is slow, input that arrives during the wait for it still joins, for at most one more interval. */
     private boolean isCommitDue(Session current) {
-        if (!scheduling.hasReached(nextCommitMs)) {
+        if (!scheduling.hasReached(nextCommitMs) || !deferral.pollInput()) {
             return false;
         }
         if (preparation == null) {

@@ -1,5 +1,6 @@
 package dev.attest.log;
 
+import java.util.concurrent.CompletableFuture;
 import dev.attest.store.InputPosition;
 import org.apache.kafka.common.TopicPartition;
 
@@ -22,6 +23,16 @@ public interface LogReader extends AutoCloseable {
      * @param wakeup called on any thread when {@link Cursor#poll} has something new to return or throw
      */
     Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup);
+
+    /**
+     * A hint that the records that arrive at the end of a partition are needed only in {@code delayMs}, and then at once.
+     * It replaces an earlier hint.
+     *
+     * @return completes when the cursors have these records, or the hint is replaced or ignored; a silent broker delays it
+     */
+    default CompletableFuture<?> deferFetches(long delayMs) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     @Override
     void close();

@@ -94,6 +94,9 @@ final class ActiveTask implements Participant {
 
     /** Asks for a commit of what is staged, and returns whether a transaction has taken it. */
     boolean pollSeal() {
+        if (!host.getCommitter().pollDeferredInput()) {
+            return false;
+        }
         if (isEnlisted) {
             host.getCommitter().requestCommit();
         }

@@ -1,5 +1,6 @@
 package dev.attest.worker;
 
+import dev.attest.commit.InputDeferral;
 import dev.attest.commit.Committer;
 import dev.attest.log.LogReader;
 import dev.attest.runtime.Loop;
@@ -28,6 +29,7 @@ final class TaskLoop extends Loop implements TaskHost {
     private final TaskContext context;
     private final RandomGenerator random;
     private final BooleanSupplier isClosing;
+    private final InputDeferral deferral;
     private final Committer committer;
     private final WarmUp warmUp;
     private final LogReader inputReader;
@@ -47,10 +49,11 @@ final class TaskLoop extends Loop implements TaskHost {
         this.context = context;
         this.random = random;
         this.isClosing = isClosing;
-        committer = new Committer(context.log(), context.settings(), this, random, context.listener());
         warmUp = new WarmUp(context);
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
+        deferral = new InputDeferral(inputReader, this, context.settings().commitIntervalMs());
+        committer = new Committer(context.log(), context.settings(), this, deferral, random, context.listener());
     }
 
     /** Thread-safe. */
@@ -89,6 +92,7 @@ final class TaskLoop extends Loop implements TaskHost {
     private void stepTasks() {
         restoreBudget.startStep(hasRunningTask(), updateTime());
         sliceShares.startStep();
+        deferral.startStep();
         int slotCount = slots.size();
         int nextFirstIndex = -1;
         for (int count = 0; count < slotCount; count++) {
@@ -97,6 +101,10 @@ final class TaskLoop extends Loop implements TaskHost {
             long startMs = getNowMs();
             restoreBudget.startTask(slot.getTask().holdsLease(), startMs);
             slot.getTask().step(this, !equals(slot.getTarget()));
+            if (slot.getTask().holdsLease() && !slot.getTask().isRunning()) {
+                // The first commit after an acquisition must not wait for a fetch.
+                deferral.suspend();
+            }
             boolean isExhausted = restoreBudget.finishTask(updateTime());
             if (nextFirstIndex < 0 && (isExhausted || committer.isFull())) {
                 nextFirstIndex = index + 1;
@@ -108,6 +116,7 @@ final class TaskLoop extends Loop implements TaskHost {
             }
         }
         firstIndex = nextFirstIndex < 0 ? firstIndex : nextFirstIndex;
+        deferral.finishStep();
     }
 
     private boolean hasRunningTask() {
@@ -190,6 +199,7 @@ final class TaskLoop extends Loop implements TaskHost {
     @Override
     public int recordProcessing(long inputLag) {
         restoreBudget.recordProcessing();
+        deferral.recordProcessing();
         scheduleStep(0);
         return sliceShares.countExtraSlices(inputLag);
     }

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import java.util.concurrent.CompletableFuture;
 import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
@@ -35,6 +36,12 @@ final class KafkaLogReader implements LogReader, Client {
     @Override
     public Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
         return queues.openCursor(partition, start, wakeup);
+    }
+
+    @Override
+    public CompletableFuture<?> deferFetches(long delayMs) {
+        Fetcher fetcher = activeFetcher;
+        return fetcher == null ? CompletableFuture.completedFuture(null) : fetcher.deferFetches(delayMs);
     }
 
     @Override

@@ -89,7 +89,11 @@ public final class SimulatedConnection {
         return new Call<>(route, NO_TIMEOUT, handler, waitQueue).start();
     }
 
-    private void scheduleInClient(long delayMs, Runnable action) {
+    long getMaxLatencyMs() {
+        return maxLatencyMs;
+    }
+
+    void scheduleInClient(long delayMs, Runnable action) {
         scheduler.schedule(delayMs, () -> {
             if (isKilled) {
                 return;

@@ -26,6 +26,7 @@ final class SimulatedReader implements LogReader {
     private final SimulatedConnection connection;
     private final Set<Runnable> closeActions;
     private final Map<TopicPartition, FetchingCursor> cursors = new LinkedHashMap<>();
+    private long deferralEndMs = Long.MIN_VALUE;
 
     SimulatedReader(SimulatedCluster cluster, SimulatedConnection connection, Set<Runnable> closeActions) {
         this.cluster = cluster;
@@ -42,6 +43,18 @@ final class SimulatedReader implements LogReader {
         closeActions.add(cursor.closeAction);
         cursor.startFetch();
         return cursor;
+    }
+
+    /** The result completes after the longest round trip, whether or not the responses have arrived. */
+    @Override
+    public CompletableFuture<?> deferFetches(long delayMs) {
+        Scheduler scheduler = cluster.getScheduler();
+        CompletableFuture<?> completion = new CompletableFuture<>();
+        deferralEndMs = scheduler.getMonotonicMs() + delayMs;
+        connection.scheduleInClient(delayMs, () -> cursors.values().forEach(FetchingCursor::startFetch));
+        connection.scheduleInClient(
+                delayMs + 2 * connection.getMaxLatencyMs(), () -> completion.complete(null));
+        return completion;
     }
 
     @Override
@@ -95,7 +108,8 @@ final class SimulatedReader implements LogReader {
         }
 
         private void startFetch() {
-            if (fetch == null && failure == null && batches.size() < MAX_BUFFERED_BATCHES) {
+            boolean isDeferred = position.offset() == endOffset && cluster.getScheduler().getMonotonicMs() < deferralEndMs;
+            if (!isDeferred && fetch == null && failure == null && batches.size() < MAX_BUFFERED_BATCHES) {
                 fetch = connection.callAndWait(
                         new Route(Route.Kind.FETCH, partition),
                         this::serveFetch,

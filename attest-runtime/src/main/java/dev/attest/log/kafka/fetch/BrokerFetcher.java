@@ -35,11 +35,30 @@ final class BrokerFetcher {
     /** The first version that names topics by ID. */
     private static final short MIN_FETCH_VERSION = 13;
 
-    private static final int LONG_POLL_MS = 1_000;
-    /** For partitions that reached their end during a long poll, until they can join the next one. */
-    private static final int SHORT_POLL_MS = 10;
     /** A broker has few session slots, and a request for fewer partitions is small anyway. */
     private static final int MIN_SESSION_PARTITIONS = 8;
+
+    private enum FetchKind {
+        BACKLOG(0),
+        DEFERRED_INPUT(0),
+        /** For partitions that reached their end during a long poll, until they can join the next one. */
+        SHORT_POLL(10),
+        LONG_POLL(1_000);
+
+        final int waitMs;
+
+        FetchKind(int waitMs) {
+            this.waitMs = waitMs;
+        }
+    }
+
+    /** When the partitions at their end are fetched. */
+    enum Pacing {
+        PERIODIC,
+        DEFERRED,
+        /** A deferral has just ended. */
+        IMMEDIATE
+    }
 
     private final FetchSettings settings;
     private final BrokerConnections connections;
@@ -48,6 +67,7 @@ final class BrokerFetcher {
     private final FetchSessionHandler session;
     private final PollPacer pacer;
     private boolean isShortPolling;
+    private boolean isFetchingDeferredInput;
     private int timeoutCount;
 
     BrokerFetcher(
@@ -65,7 +85,7 @@ final class BrokerFetcher {
     }
 
     /** Serves those of {@code demands} that a connection can take now, and returns the latest time of the next call. */
-    long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, long nowMs) {
+    long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, Pacing pacing, long nowMs) {
         List<Demand> withoutOffset = new ArrayList<>();
         List<Demand> behind = new ArrayList<>();
         List<Demand> atEnd = new ArrayList<>();
@@ -77,19 +97,25 @@ final class BrokerFetcher {
                     .add(demand);
         }
         long deadlineMs = Long.MAX_VALUE;
-        long delayMs = pacer.computeDelayMs(nowMs);
-        if (delayMs > 0 && !atEnd.isEmpty() && atEnd.stream().noneMatch(demand -> demand.cursor().isUrgent)) {
-            deadlineMs = nowMs + delayMs;
-            atEnd.clear();
+        if (!atEnd.isEmpty() && pacing != Pacing.IMMEDIATE && !hasUrgentCursor(atEnd)) {
+            long delayMs = pacer.computeDelayMs(nowMs);
+            if (pacing == Pacing.DEFERRED) {
+                atEnd.clear();
+            } else if (delayMs > 0) {
+                deadlineMs = nowMs + delayMs;
+                atEnd.clear();
+            }
         }
         if (!atEnd.isEmpty() && !isShortPolling) {
             Node connection = BrokerConnections.getConnection(broker, 1);
             if (connections.connect(connection)) {
-                sendFetch(connection, atEnd, LONG_POLL_MS, maxBytes, settings.maxPartitionBytes());
+                FetchKind kind = pacing == Pacing.IMMEDIATE ? FetchKind.DEFERRED_INPUT : FetchKind.LONG_POLL;
+                sendFetch(connection, atEnd, kind, maxBytes, settings.maxPartitionBytes());
+                isFetchingDeferredInput |= pacing == Pacing.IMMEDIATE;
                 atEnd = List.of();
             }
         }
-        boolean needsBacklog = behind.stream().anyMatch(Demand::isLow);
+        boolean needsBacklog = !behind.isEmpty() && behind.stream().anyMatch(Demand::isLow);
         if ((needsBacklog || !withoutOffset.isEmpty() || !atEnd.isEmpty()) && connections.connect(broker)) {
             if (!withoutOffset.isEmpty()) {
                 sendOffsetLookup(broker, withoutOffset);
@@ -97,14 +123,28 @@ final class BrokerFetcher {
                 sendFetch(
                         broker,
                         selectFairly(atEnd, behind, maxBytes / Math.max(1, shareBytes)),
-                        0,
+                        FetchKind.BACKLOG,
                         maxBytes,
                         shareBytes);
             } else {
-                sendFetch(broker, atEnd, SHORT_POLL_MS, maxBytes, shareBytes);
+                sendFetch(broker, atEnd, FetchKind.SHORT_POLL, maxBytes, shareBytes);
+                isFetchingDeferredInput |= pacing == Pacing.IMMEDIATE;
             }
         }
         return deadlineMs;
+    }
+
+    boolean isFetchingDeferredInput() {
+        return isFetchingDeferredInput;
+    }
+
+    private static boolean hasUrgentCursor(List<Demand> demands) {
+        for (Demand demand : demands) {
+            if (demand.cursor().isUrgent) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A broker fills a response in the order of the request, so the cursor that has waited longest comes first. */
@@ -120,7 +160,7 @@ final class BrokerFetcher {
         return selected;
     }
 
-    private void sendFetch(Node connection, List<Demand> demands, int waitMs, int maxBytes, int partitionBytes) {
+    private void sendFetch(Node connection, List<Demand> demands, FetchKind kind, int maxBytes, int partitionBytes) {
         Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;
@@ -137,7 +177,8 @@ final class BrokerFetcher {
                             position.leaderEpoch() < 0 ? Optional.empty() : Optional.of(position.leaderEpoch())));
         }
         FetchRequest.Builder request;
-        boolean usesSession = waitMs == LONG_POLL_MS && demands.size() >= MIN_SESSION_PARTITIONS;
+        int waitMs = kind.waitMs;
+        boolean usesSession = (kind == FetchKind.LONG_POLL || kind == FetchKind.DEFERRED_INPUT) && demands.size() >= MIN_SESSION_PARTITIONS;
         if (usesSession) {
             FetchSessionHandler.Builder builder = session.newBuilder(partitions.size(), false);
             partitions.forEach(builder::add);
@@ -149,10 +190,11 @@ final class BrokerFetcher {
         } else {
             request = createRequest(partitions, waitMs, maxBytes);
         }
-        isShortPolling |= waitMs == SHORT_POLL_MS;
+        isShortPolling |= kind == FetchKind.SHORT_POLL;
         send(connection, request, waitMs, demands, response -> {
-            isShortPolling &= waitMs != SHORT_POLL_MS;
-            handleFetch(demands, response, waitMs, usesSession);
+            isShortPolling &= kind != FetchKind.SHORT_POLL;
+            isFetchingDeferredInput &= kind == FetchKind.BACKLOG;
+            handleFetch(demands, response, kind, usesSession);
         });
     }
 
@@ -171,7 +213,7 @@ final class BrokerFetcher {
                 .rackId(settings.rack());
     }
 
-    private void handleFetch(List<Demand> demands, ClientResponse response, int waitMs, boolean usesSession) {
+    private void handleFetch(List<Demand> demands, ClientResponse response, FetchKind kind, boolean usesSession) {
         AbstractResponse body = BrokerConnections.getBody(response);
         if (!(body instanceof FetchResponse fetched)) {
             if (usesSession) {
@@ -187,10 +229,13 @@ final class BrokerFetcher {
             return;
         }
         long fetchedBytes = handler.handleFetch(demands, fetched);
-        if (waitMs > 0) {
+        if (kind == FetchKind.DEFERRED_INPUT) {
+            // The next deferral is expected within this interval.
+            pacer.startInterval(response.receivedTimeMs());
+        } else if (kind != FetchKind.BACKLOG) {
             pacer.recordResponse(fetchedBytes, response.receivedTimeMs() - response.requestLatencyMs());
         }
-        if (fetchedBytes == 0 && (waitMs == 0 || response.requestLatencyMs() < waitMs / 2)) {
+        if (fetchedBytes == 0 && (kind.waitMs == 0 || response.requestLatencyMs() < kind.waitMs / 2)) {
             handler.delayUnserved(demands);
         }
     }

@@ -1,5 +1,8 @@
 package dev.attest.log.kafka.fetch;
 
+import dev.attest.log.kafka.fetch.BrokerFetcher.Pacing;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
@@ -26,6 +29,8 @@ public final class Fetcher implements AutoCloseable {
     /** A former leader would report a position of a later epoch as lost. After this time the log really is older. */
     private static final long STALE_METADATA_TIMEOUT_MS = 10_000;
 
+    private record Deferral(long endNanos, CompletableFuture<@Nullable Void> completion) {}
+
     private final FetchQueues queues;
     private final FetchSettings settings;
     private final BrokerConnections connections;
@@ -33,6 +38,11 @@ public final class Fetcher implements AutoCloseable {
     private final Map<Integer, BrokerFetcher> brokers = new HashMap<>();
     /** The handling of received responses, outside the network client, which would swallow exceptions. */
     private final Queue<Runnable> completions = new ArrayDeque<>();
+
+    private volatile Deferral deferral = new Deferral(System.nanoTime(), CompletableFuture.completedFuture(null));
+
+    /** The last deferral whose requests were sent. */
+    private Deferral endedDeferral = deferral;
 
     /** {@code config} has the settings of a consumer. */
     public Fetcher(AbstractConfig config, FetchQueues queues) {
@@ -46,13 +56,21 @@ public final class Fetcher implements AutoCloseable {
     public void runStep() throws InterruptedException {
         long nowMs = BrokerConnections.getNowMs();
         try {
-            connections.poll(Math.max(0, sendRequests(nowMs) - nowMs));
+            connections.poll(Math.max(0, sendDueRequests(nowMs) - nowMs));
         } catch (KafkaException e) {
             failCursors(e);
         }
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();
         }
+    }
+
+    /** Implements {@link dev.attest.log.LogReader#deferFetches}. Thread-safe. */
+    public synchronized CompletableFuture<?> deferFetches(long delayMs) {
+        deferral.completion().complete(null);
+        deferral = new Deferral(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs), new CompletableFuture<>());
+        wakeUp();
+        return deferral.completion();
     }
 
     /** Thread-safe. */
@@ -66,7 +84,25 @@ public final class Fetcher implements AutoCloseable {
     }
 
     /** Returns the latest time of the next call. */
-    private long sendRequests(long nowMs) {
+    @SuppressWarnings("ReferenceEquality") // Each hint is a new instance.
+    private long sendDueRequests(long nowMs) {
+        Deferral current = deferral;
+        long remainingMs = TimeUnit.NANOSECONDS.toMillis(current.endNanos() - System.nanoTime());
+        if (remainingMs > 0) {
+            return Math.min(nowMs + remainingMs, sendRequests(Pacing.DEFERRED, nowMs));
+        }
+        long deadlineMs = sendRequests(current == endedDeferral ? Pacing.PERIODIC : Pacing.IMMEDIATE, nowMs);
+        endedDeferral = current;
+        for (BrokerFetcher broker : brokers.values()) {
+            if (broker.isFetchingDeferredInput()) {
+                return deadlineMs;
+            }
+        }
+        current.completion().complete(null);
+        return deadlineMs;
+    }
+
+    private long sendRequests(Pacing pacing, long nowMs) {
         Map<Node, List<Demand>> demandsByBroker = new HashMap<>();
         List<Demand> demands = queues.listDemands();
         long deadlineMs = queues.isCongested() ? nowMs + EVICTION_CHECK_INTERVAL_MS : Long.MAX_VALUE;
@@ -95,7 +131,7 @@ public final class Fetcher implements AutoCloseable {
             int maxBytes = (int) Math.min(settings.maxBytes(), queues.getTotalLimitBytes() / (2L * brokers.size()));
             int shareBytes = (int) Math.min(settings.maxPartitionBytes(), queues.getShareBytes());
             deadlineMs = Math.min(
-                    deadlineMs, broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, nowMs));
+                    deadlineMs, broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, pacing, nowMs));
         }
         return deadlineMs;
     }

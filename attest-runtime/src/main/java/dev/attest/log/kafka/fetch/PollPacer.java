@@ -15,6 +15,10 @@ final class PollPacer {
         fetchAtMs = fetchedBytes > 0 && fetchedBytes < minBytes ? sentMs + intervalMs : 0;
     }
 
+    void startInterval(long nowMs) {
+        fetchAtMs = nowMs + intervalMs;
+    }
+
     long computeDelayMs(long nowMs) {
         long delayMs = fetchAtMs - nowMs;
         // A fetch that is nearly due saves a wakeup by going now. The wall clock can also be set back.

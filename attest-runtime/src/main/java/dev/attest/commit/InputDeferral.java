@@ -1,0 +1,116 @@
+package dev.attest.commit;
+
+import dev.attest.log.LogReader;
+import dev.attest.runtime.Scheduling;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a lightly loaded thread fetch its input once per commit. The commit waits until that input is processed, so it
+ * has newer records than it would have after periodic fetches ({@code journal/steady-cpu.md}).
+ */
+public final class InputDeferral {
+    /** Periodic fetches delay a record by about as much. */
+    private static final double MAX_AVERAGE_DELAY_MS = 15;
+
+    /** The average falls from here to the limit in about ten commits. */
+    private static final double SUSPENDED_DELAY_MS = 50;
+
+    private static final double SMOOTHING_FACTOR = 0.125;
+    private static final long MIN_INTERVAL_MS = 50;
+
+    /** Inputs are merged with each other and with wall-clock timers as they arrive. */
+    private static final long MAX_INTERVAL_MS = 250;
+
+    private final LogReader reader;
+    private final Scheduling scheduling;
+    private final long intervalMs;
+
+    /** The deferred fetch, until its records are processed. */
+    private @Nullable CompletableFuture<?> fetch;
+
+    private long fetchAtMs;
+    private boolean isDeferred;
+    private boolean isFetchedBeforeStep;
+    private boolean hasProcessedInStep;
+    private long stepStartMs;
+
+    /** The wait for the deferred input of this commit; without a deferral, the processing time as an estimate of it. */
+    private long delayMs;
+
+    private double averageDelayMs = SUSPENDED_DELAY_MS;
+
+    public InputDeferral(LogReader reader, Scheduling scheduling, long commitIntervalMs) {
+        this.reader = reader;
+        this.scheduling = scheduling;
+        intervalMs = commitIntervalMs;
+    }
+
+    /** Precedes a step of all tasks. */
+    public void startStep() {
+        isFetchedBeforeStep = fetch != null && fetch.isDone();
+        hasProcessedInStep = false;
+        stepStartMs = scheduling.getNowMs();
+    }
+
+    public void recordProcessing() {
+        hasProcessedInStep = true;
+    }
+
+    public void finishStep() {
+        if (hasProcessedInStep && !isDeferred) {
+            delayMs += scheduling.getNowMs() - stepStartMs;
+        } else if (!hasProcessedInStep && isFetchedBeforeStep) {
+            finishWait();
+            scheduling.scheduleStep(0);
+        }
+    }
+
+    /** Fetches the deferred input now, and returns to periodic fetches for the next commits. */
+    public void suspend() {
+        averageDelayMs = Math.max(averageDelayMs, SUSPENDED_DELAY_MS);
+        if (fetch != null && scheduling.getNowMs() < fetchAtMs) {
+            scheduleFetch(scheduling.getNowMs());
+        }
+    }
+
+    /** Returns whether no deferred input is left, or one commit interval has passed in the wait for it. */
+    boolean pollInput() {
+        if (fetch != null && scheduling.hasReached(fetchAtMs + intervalMs)) {
+            finishWait();
+        }
+        return fetch == null;
+    }
+
+    /** Returns the time of the commit after the one that starts now, and defers the input until then if that is quick. */
+    long scheduleNextCommit() {
+        long nowMs = scheduling.getNowMs();
+        // The wait for the input does not lengthen the period.
+        long waitedMs = isDeferred ? Math.max(0, Math.min(nowMs - fetchAtMs, delayMs)) : 0;
+        long nextCommitMs = nowMs + intervalMs - Math.min(waitedMs, intervalMs / 2);
+        averageDelayMs += SMOOTHING_FACTOR * (delayMs - averageDelayMs);
+        delayMs = 0;
+        isDeferred = fetch == null
+                && averageDelayMs <= MAX_AVERAGE_DELAY_MS
+                && intervalMs >= MIN_INTERVAL_MS
+                && intervalMs <= MAX_INTERVAL_MS;
+        fetch = null;
+        isFetchedBeforeStep = false;
+        if (isDeferred) {
+            scheduleFetch(nextCommitMs);
+        }
+        return nextCommitMs;
+    }
+
+    private void scheduleFetch(long timeMs) {
+        fetchAtMs = timeMs;
+        fetch = scheduling.watch(reader.deferFetches(timeMs - scheduling.getNowMs()));
+        isFetchedBeforeStep = false;
+    }
+
+    private void finishWait() {
+        fetch = null;
+        isFetchedBeforeStep = false;
+        delayMs = Math.max(0, scheduling.getNowMs() - fetchAtMs);
+    }
+}
