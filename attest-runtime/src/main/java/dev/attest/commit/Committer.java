@@ -35,7 +35,12 @@ public final class Committer implements AutoCloseable {
     private long lastFailureMs;
 
     public Committer(
-            Log log, WorkerSettings settings, Scheduling scheduling, InputDeferral deferral, RandomGenerator random, CommitListener listener) {
+            Log log,
+            WorkerSettings settings,
+            Scheduling scheduling,
+            InputDeferral deferral,
+            RandomGenerator random,
+            CommitListener listener) {
         this.deferral = deferral;
         this.log = log;
         this.settings = settings;

@@ -29,7 +29,7 @@ public final class InputDeferral {
     /** The deferred fetch, until its records are processed. */
     private @Nullable CompletableFuture<?> fetch;
 
-    private long fetchAtMs;
+    private long fetchAtMs = Long.MIN_VALUE;
     private boolean isDeferred;
     private boolean isFetchedBeforeStep;
     private boolean hasProcessedInStep;
@@ -90,7 +90,7 @@ public final class InputDeferral {
         long nextCommitMs = nowMs + intervalMs - Math.min(waitedMs, intervalMs / 2);
         averageDelayMs += SMOOTHING_FACTOR * (delayMs - averageDelayMs);
         delayMs = 0;
-        isDeferred = fetch == null
+        isDeferred = nowMs >= fetchAtMs
                 && averageDelayMs <= MAX_AVERAGE_DELAY_MS
                 && intervalMs >= MIN_INTERVAL_MS
                 && intervalMs <= MAX_INTERVAL_MS;

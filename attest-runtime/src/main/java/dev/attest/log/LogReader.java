@@ -1,7 +1,7 @@
 package dev.attest.log;
 
-import java.util.concurrent.CompletableFuture;
 import dev.attest.store.InputPosition;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 
 /** Fetches partitions in the background, with bounded memory. Thread-safe. */

@@ -1,7 +1,7 @@
 package dev.attest.worker;
 
-import dev.attest.commit.InputDeferral;
 import dev.attest.commit.Committer;
+import dev.attest.commit.InputDeferral;
 import dev.attest.log.LogReader;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;

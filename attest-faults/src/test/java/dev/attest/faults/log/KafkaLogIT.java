@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -66,6 +67,33 @@ class KafkaLogIT extends LogContract {
             });
             assertThat(offsets)
                     .isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+        }
+    }
+
+    @Test
+    void deferredFetchCompletesWithAllRecordsAlsoWhenAPartitionHasNone() {
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
+            Log log = fixture.openLog();
+            LogReader reader = log.openReader(LogReader.Purpose.INPUT);
+            Cursor active = reader.openCursor(fixture.getInput(0), new InputPosition(0, -1), () -> {});
+            Cursor idle = reader.openCursor(fixture.getInput(1), new InputPosition(0, -1), () -> {});
+            Runnable appendRecord = () -> fixture.waitFor(log.append(fixture.getInput(0), null, new byte[1]));
+            fixture.waitUntil(() -> active.getEndOffset() == 0 && idle.getEndOffset() == 0);
+
+            // A fetch that is in flight still returns its records.
+            CompletableFuture<?> replaced = reader.deferFetches(3_600_000);
+            for (int count = 0; count < 50; count++) {
+                appendRecord.run();
+            }
+            assertThat(active.getEndOffset()).isLessThan(50);
+            assertThat(replaced).isNotDone();
+
+            fixture.waitFor(reader.deferFetches(0));
+            assertThat(active.getEndOffset()).isEqualTo(50);
+            assertThat(replaced).isDone();
+
+            appendRecord.run();
+            fixture.waitUntil(() -> active.getEndOffset() == 51);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka;
 
-import java.util.concurrent.CompletableFuture;
 import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
@@ -9,6 +8,7 @@ import dev.attest.log.kafka.fetch.Fetcher;
 import dev.attest.store.InputPosition;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * results together, and then publishes a manifest. A merge changes the files of the flushed commit, never its state.
  */
 final class Maintenance {
+    /** Without jobs, only the scrubber's timer and the memory that other tasks use can create work. */
+    private static final long IDLE_CHECK_INTERVAL_MS = 1_000;
+
     /** The stores as of the commit that the files hold. */
     private record Checkpoint(AppliedRange range, List<TaskState.Store> stores) {}
 
@@ -43,6 +46,8 @@ final class Maintenance {
     private int nextMergeIndex;
     private CopyRole role = CopyRole.STANDBY;
     private boolean isVerificationAwaited;
+    private boolean isIdle;
+    private long checkedMs;
 
     Maintenance(
             SharedResources shared,
@@ -82,6 +87,7 @@ final class Maintenance {
         shared.recoveringCount()
                 .addAndGet((newRole == CopyRole.RECOVERING ? 1 : 0) - (role == CopyRole.RECOVERING ? 1 : 0));
         role = newRole;
+        isIdle = false;
         state.setMemoryPriority(role.isOwner() ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
     }
 
@@ -91,6 +97,16 @@ final class Maintenance {
     }
 
     void advance(long nowMs) {
+        if (!isIdle
+                || Math.abs(nowMs - checkedMs) >= IDLE_CHECK_INTERVAL_MS
+                || policy.isDue(nowMs, state.isComplete())) {
+            checkedMs = nowMs;
+            advanceJobs(nowMs);
+        }
+        state.trimCaches();
+    }
+
+    private void advanceJobs(long nowMs) {
         shared.merges().advanceTime(nowMs);
         shared.scrubs().advanceTime(nowMs);
         installJobs();
@@ -105,12 +121,13 @@ final class Maintenance {
         if (merge == null && (!isDeferred || (isVerificationAwaited && role.isOwner()))) {
             startMerge();
         }
+        boolean hadJobs = flush != null || merge != null || load != null;
         installJobs();
         publisher.advance();
         if (!isDeferred) {
             scrubber.advance(nowMs, publisher.getLiveFiles());
         }
-        state.trimCaches();
+        isIdle = !hadJobs && !isDeferred && publisher.isIdle() && scrubber.isIdle();
     }
 
     void close() {

@@ -83,6 +83,11 @@ final class ManifestPublisher {
         }
     }
 
+    /** Returns whether the last {@link #advance} left no job running. */
+    boolean isIdle() {
+        return job == null;
+    }
+
     void close() {
         if (job != null) {
             job.cancel();

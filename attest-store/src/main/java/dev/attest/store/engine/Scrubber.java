@@ -57,6 +57,10 @@ final class Scrubber {
         }
     }
 
+    boolean isIdle() {
+        return job == null;
+    }
+
     void cancel() {
         if (job != null) {
             job.cancel();

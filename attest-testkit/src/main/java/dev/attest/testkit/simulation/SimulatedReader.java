@@ -52,8 +52,7 @@ final class SimulatedReader implements LogReader {
         CompletableFuture<?> completion = new CompletableFuture<>();
         deferralEndMs = scheduler.getMonotonicMs() + delayMs;
         connection.scheduleInClient(delayMs, () -> cursors.values().forEach(FetchingCursor::startFetch));
-        connection.scheduleInClient(
-                delayMs + 2 * connection.getMaxLatencyMs(), () -> completion.complete(null));
+        connection.scheduleInClient(delayMs + 2 * connection.getMaxLatencyMs(), () -> completion.complete(null));
         return completion;
     }
 
@@ -108,7 +107,8 @@ final class SimulatedReader implements LogReader {
         }
 
         private void startFetch() {
-            boolean isDeferred = position.offset() == endOffset && cluster.getScheduler().getMonotonicMs() < deferralEndMs;
+            boolean isDeferred =
+                    position.offset() == endOffset && cluster.getScheduler().getMonotonicMs() < deferralEndMs;
             if (!isDeferred && fetch == null && failure == null && batches.size() < MAX_BUFFERED_BATCHES) {
                 fetch = connection.callAndWait(
                         new Route(Route.Kind.FETCH, partition),

@@ -178,7 +178,8 @@ final class BrokerFetcher {
         }
         FetchRequest.Builder request;
         int waitMs = kind.waitMs;
-        boolean usesSession = (kind == FetchKind.LONG_POLL || kind == FetchKind.DEFERRED_INPUT) && demands.size() >= MIN_SESSION_PARTITIONS;
+        boolean usesSession = (kind == FetchKind.LONG_POLL || kind == FetchKind.DEFERRED_INPUT)
+                && demands.size() >= MIN_SESSION_PARTITIONS;
         if (usesSession) {
             FetchSessionHandler.Builder builder = session.newBuilder(partitions.size(), false);
             partitions.forEach(builder::add);
@@ -229,7 +230,7 @@ final class BrokerFetcher {
             return;
         }
         long fetchedBytes = handler.handleFetch(demands, fetched);
-        if (kind == FetchKind.DEFERRED_INPUT) {
+        if (kind == FetchKind.DEFERRED_INPUT && fetchedBytes > 0) {
             // The next deferral is expected within this interval.
             pacer.startInterval(response.receivedTimeMs());
         } else if (kind != FetchKind.BACKLOG) {

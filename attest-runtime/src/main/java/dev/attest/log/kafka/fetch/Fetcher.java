@@ -1,9 +1,7 @@
 package dev.attest.log.kafka.fetch;
 
-import dev.attest.log.kafka.fetch.BrokerFetcher.Pacing;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import dev.attest.log.PositionLostException;
+import dev.attest.log.kafka.fetch.BrokerFetcher.Pacing;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
 import dev.attest.log.kafka.protocol.BrokerConnections;
@@ -13,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataSnapshot;
@@ -131,7 +131,8 @@ public final class Fetcher implements AutoCloseable {
             int maxBytes = (int) Math.min(settings.maxBytes(), queues.getTotalLimitBytes() / (2L * brokers.size()));
             int shareBytes = (int) Math.min(settings.maxPartitionBytes(), queues.getShareBytes());
             deadlineMs = Math.min(
-                    deadlineMs, broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, pacing, nowMs));
+                    deadlineMs,
+                    broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, pacing, nowMs));
         }
         return deadlineMs;
     }

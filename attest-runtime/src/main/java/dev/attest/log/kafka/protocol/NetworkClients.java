@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
@@ -9,6 +10,7 @@ import org.apache.kafka.clients.MetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.utils.Time;
@@ -16,13 +18,26 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Creates Kafka's network classes from the settings of any Kafka client. */
 final class NetworkClients {
+    /** The sensors that a selector updates in each poll or for each request. */
+    private static final List<String> SELECTOR_SENSORS = List.of(
+            "bytes-sent:", "requests-sent:", "bytes-received:", "responses-received:", "select-time:", "io-time:");
+
     private NetworkClients() {}
+
+    /** Nothing reads these metrics. A selector adopts existing sensors, which record nothing at the trace level. */
+    private static Metrics createDisabledMetrics() {
+        Metrics metrics = new Metrics();
+        for (String name : SELECTOR_SENSORS) {
+            metrics.sensor(name, Sensor.RecordingLevel.TRACE);
+        }
+        return metrics;
+    }
 
     static Selector createSelector(AbstractConfig config, LogContext logContext) {
         return new Selector(
                 NetworkReceive.UNLIMITED,
                 config.getLong("connections.max.idle.ms"),
-                new Metrics(),
+                createDisabledMetrics(),
                 Time.SYSTEM,
                 "attest",
                 Map.of(),
