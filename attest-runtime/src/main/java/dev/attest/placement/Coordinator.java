@@ -34,6 +34,9 @@ final class Coordinator {
     /** The time that a live worker has to release a task, in progress timeouts. A hung worker is evicted sooner. */
     private static final int RELEASE_TIMEOUT_FACTOR = 2;
 
+    /** If this many workers begin to leave within a failure timeout, more are likely to follow. */
+    private static final int MIN_GROUP_STOP_COUNT = 3;
+
     private static final int WARM_UP_GROWTH = 8;
 
     private record Ownership(@Nullable WorkerId owner, List<Logged<ControlRecord.Claim>> claims) {}
@@ -156,7 +159,8 @@ final class Coordinator {
         // A worker that began to read heartbeats during an outage does not know of it, but hears of its stalls.
         boolean mayFollowOutage = detector.getLastOutageMs() > recentMs || detector.getObservedMs() < nowMs - recentMs;
         stalls.update(livePeers, hasBrokerFailed || mayFollowOutage, nowMs);
-        if (namedPeers.stream().anyMatch(peer -> peer.isDead)) {
+        // A coordinator that was cut off resumes if its last beacon arrives late, and has not seen its own failure.
+        if (namedPeers.stream().anyMatch(peer -> peer.isDead) || detector.getLastOutageMs() > recentMs) {
             recovery.recordOutage(nowMs);
         }
         recovery.update(livePeers, nowMs);
@@ -172,17 +176,29 @@ final class Coordinator {
         if (detector.getObservedMs() < LoadTracker.WARM_UP_MS || nowMs - detector.getLastJoinMs() < timeoutMs) {
             return ClusterState.Scope.RETURN_TASKS;
         }
-        ClusterState.Scope scope = recovery.getMaxScope(nowMs);
+        ClusterState.Scope scope = recovery.getMaxScope(loads.isEveryTaskMeasured(), nowMs);
         return scope == ClusterState.Scope.GROUP_BY_LEADER && !leaders.isStable(nowMs)
                 ? ClusterState.Scope.BALANCE_LOAD
                 : scope;
     }
 
     private List<Member> createMembers(Set<Peer> namedPeers, long nowMs) {
+        long leavingDelayMs = computeLeavingDelayMs(nowMs);
         return detector.getPeers().stream()
                 .filter(peer -> !peer.isDead || namedPeers.contains(peer))
-                .map(peer -> createMember(peer, nowMs))
+                .map(peer -> createMember(peer, leavingDelayMs, nowMs))
                 .toList();
+    }
+
+    /** Workers that are stopped together get their signals one by one, and should not hand tasks to each other. */
+    private long computeLeavingDelayMs(long nowMs) {
+        long recentCount = detector.getPeers().stream()
+                .filter(peer -> nowMs - peer.leavingSinceMs < timeoutMs)
+                .count();
+        return recentCount < MIN_GROUP_STOP_COUNT
+                        || detector.listLivePeers().stream().allMatch(Peer::isLeaving)
+                ? 0
+                : timeoutMs;
     }
 
     private List<TaskState> createTasks(int taskCount, Set<Peer> namedPeers, long nowMs) {
@@ -222,23 +238,24 @@ final class Coordinator {
                 moves.get(partition));
     }
 
-    private Member createMember(Peer peer, long nowMs) {
+    private Member createMember(Peer peer, long leavingDelayMs, long nowMs) {
         Heartbeat.Details details = peer.details;
         if (peer.isDead) {
             boolean mayReturn = !peer.isReplaced && nowMs - peer.deathMs < RETURN_TIMEOUT_MS;
             return createDeadMember(peer.id, mayReturn ? Member.Status.ABSENT : Member.Status.GONE, peer.getZone());
         }
-        if (details == null) {
-            return new Member(peer.id, Member.Status.PENDING, "", 1, Map.of());
+        if (details == null || (peer.isLeaving() && nowMs - peer.leavingSinceMs < leavingDelayMs)) {
+            return new Member(peer.id, Member.Status.PENDING, "", 1, Map.of(), false);
         }
         Member.Status status = stalls.getStatus(peer, nowMs);
         if (status != Member.Status.STALLED && peer.isLeaving()) {
             status = Member.Status.LEAVING;
         }
-        return new Member(peer.id, status, details.zone(), details.threadCount(), peer.copies);
+        return new Member(
+                peer.id, status, details.zone(), details.threadCount(), peer.copies, peer.rebuilds.isStalled(nowMs));
     }
 
     private static Member createDeadMember(WorkerId id, Member.Status status, String zone) {
-        return new Member(id, status, zone, 1, Map.of());
+        return new Member(id, status, zone, 1, Map.of(), false);
     }
 }

@@ -58,10 +58,10 @@ final class FailureDetector {
         return peers.values();
     }
 
-    /** Returns whether {@code id} is known, and neither dead nor leaving. */
-    boolean isActive(WorkerId id) {
+    /** Returns whether {@code id} is known, is not leaving, and has not been dead within the last timeout. */
+    boolean isActive(WorkerId id, long nowMs) {
         Peer peer = peers.get(id);
-        return peer != null && !peer.isDead && !peer.isLeaving();
+        return peer != null && !peer.isDead && !peer.isLeaving() && nowMs - peer.revivalMs >= timeoutMs;
     }
 
     /** Returns the workers that have sent a heartbeat and are not dead. */
@@ -93,6 +93,9 @@ final class FailureDetector {
                 && (previous.state() == Heartbeat.State.EXITED || heartbeat.uptimeMs() < previous.uptimeMs())) {
             return;
         }
+        if (!peer.isLeaving() && heartbeat.state() == Heartbeat.State.LEAVING) {
+            peer.leavingSinceMs = nowMs;
+        }
         peer.heartbeat = heartbeat;
         restartTimeout(peer, nowMs);
         Heartbeat.Details details = heartbeat.details();
@@ -116,13 +119,20 @@ final class FailureDetector {
                 peer.startMs = nowMs - heartbeat.uptimeMs();
                 onNewPeer(peer, nowMs);
             } else {
-                peer.revivalCount = nowMs - peer.revivalMs < REVIVAL_RETENTION_MS ? peer.revivalCount + 1 : 1;
-                peer.revivalMs = nowMs;
+                countRevival(peer, nowMs);
             }
         }
         if (peer.id.equals(self)) {
             onEcho(selfStartMs + heartbeat.uptimeMs(), nowMs);
         }
+    }
+
+    /** A single delayed heartbeat does not divide a silence into two. */
+    private void countRevival(Peer peer, long nowMs) {
+        if (peer.deathMs - peer.revivalMs > timeoutMs + intervalMs) {
+            peer.revivalCount = nowMs - peer.revivalMs < REVIVAL_RETENTION_MS ? peer.revivalCount + 1 : 1;
+        }
+        peer.revivalMs = nowMs;
     }
 
     private void restartTimeout(Peer peer, long nowMs) {

@@ -52,7 +52,9 @@ final class FormerOwners {
 
     private @Nullable Loss computeLoss(@Nullable Loss earlier, WorkerId previous, WorkerId owner, long nowMs) {
         Loss loss = earlier != null && nowMs < earlier.expiryMs() ? earlier : null;
-        if (loss == null && !detector.isActive(previous)) {
+        boolean wasCutOff = previous.equals(context.worker())
+                && nowMs - detector.getLastOutageMs() < context.settings().progressTimeoutMs();
+        if (loss == null && (wasCutOff || !detector.isActive(previous, nowMs))) {
             loss = new Loss(previous.directoryId(), nowMs + PRECEDENCE_MS);
         }
         return loss != null && loss.directoryId().equals(owner.directoryId())

@@ -113,6 +113,10 @@ final class LoadTracker {
         }
     }
 
+    boolean isEveryTaskMeasured() {
+        return Arrays.stream(measuredMs).allMatch(durationMs -> durationMs >= WARM_UP_MS);
+    }
+
     double getWeight(int partition) {
         return weights[partition];
     }

@@ -22,6 +22,7 @@ final class Peer {
 
     Heartbeat.@Nullable Details details;
     Map<Integer, CopyReport> copies = Map.of();
+    final RebuildProgress rebuilds = new RebuildProgress();
     long startMs;
 
     /** It is dead once one of the reader's own heartbeats, sent at this time or later, returns. */
@@ -36,7 +37,10 @@ final class Peer {
     /** How often it has sent a heartbeat after being declared dead, and when it last did. */
     int revivalCount;
 
-    long revivalMs;
+    long revivalMs = Long.MIN_VALUE / 2;
+
+    /** When its first heartbeat in the state LEAVING was read. */
+    long leavingSinceMs = Long.MIN_VALUE / 2;
 
     /** Whether a new worker without state has joined in its stead. */
     boolean isReplaced;
@@ -61,6 +65,7 @@ final class Peer {
 
     void setDetails(Heartbeat.Details next, long nowMs) {
         details = next;
+        rebuilds.update(next.copies(), nowMs);
         copies = new LinkedHashMap<>();
         blockedTimesMs.values().removeIf(timeMs -> nowMs - timeMs > BLOCK_RETENTION_MS);
         for (CopyReport copy : next.copies()) {

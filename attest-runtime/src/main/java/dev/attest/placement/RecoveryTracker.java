@@ -14,6 +14,9 @@ final class RecoveryTracker {
     /** The time after the catch-up within which every task, even an idle one, has been measured. */
     private static final long MEASUREMENT_MS = 2 * LoadTracker.WARM_UP_MS;
 
+    /** The time after the catch-up within which tasks start to return to their former owners. */
+    private static final long RETURN_MS = 4_000;
+
     /** The time after the catch-up before an optional move may build a copy. */
     private static final long COPY_DELAY_MS = 30_000;
 
@@ -48,9 +51,9 @@ final class RecoveryTracker {
         return copy.phase() == PhaseName.RUNNING && copy.inputLag() > LoadTracker.MAX_CAUGHT_UP_LAG;
     }
 
-    Scope getMaxScope(long nowMs) {
+    Scope getMaxScope(boolean areWeightsKnown, long nowMs) {
         long elapsedMs = nowMs - lastCatchUpMs;
-        if (elapsedMs < MEASUREMENT_MS) {
+        if (elapsedMs < (areWeightsKnown ? RETURN_MS : MEASUREMENT_MS)) {
             return Scope.FILL_NEW_WORKERS;
         }
         return hasLargeCopy && elapsedMs < COPY_DELAY_MS ? Scope.SWAP_ROLES : Scope.GROUP_BY_LEADER;

@@ -33,6 +33,7 @@ final class StallDetector {
     private final long timeoutMs;
     private final Map<WorkerId, Eviction> evictions = new HashMap<>();
     private long nextEvictionMs = Long.MIN_VALUE;
+    private int medianRevivalCount;
 
     StallDetector(long progressTimeoutMs) {
         timeoutMs = progressTimeoutMs;
@@ -55,6 +56,12 @@ final class StallDetector {
             }
         }
         evictions.keySet().retainAll(liveIds);
+        medianRevivalCount = livePeers.stream()
+                .mapToInt(peer -> peer.revivalCount)
+                .sorted()
+                .skip(Math.max(0, livePeers.size() - 1) / 2)
+                .findFirst()
+                .orElse(0);
         if (slowPeers.size() > livePeers.size() / 2) {
             // Workers leave a common stall one by one, and the last ones are not at fault.
             nextEvictionMs = nowMs + timeoutMs / 2;
@@ -80,15 +87,17 @@ final class StallDetector {
 
     /**
      * Returns STALLED, QUARANTINED or AVAILABLE. A process that keeps pausing past the failure timeout is quarantined
-     * too, because tasks that return to it would stall again at each pause.
+     * too, because tasks that return to it would stall again at each pause. Only pauses beyond those of the median
+     * worker count, or an unreliable network would leave all tasks on the few workers that it has spared.
      */
     Member.Status getStatus(Peer peer, long nowMs) {
         Eviction eviction = evictions.get(peer.id);
         if (eviction != null && eviction.isStalled) {
             return Member.Status.STALLED;
         }
+        int excessRevivalCount = peer.revivalCount - medianRevivalCount;
         boolean isQuarantined = (eviction != null && nowMs - eviction.stalledMs < getQuarantineMs(eviction.count))
-                || (peer.revivalCount > 1 && nowMs - peer.revivalMs < getQuarantineMs(peer.revivalCount - 1));
+                || (excessRevivalCount > 1 && nowMs - peer.revivalMs < getQuarantineMs(excessRevivalCount - 1));
         return isQuarantined ? Member.Status.QUARANTINED : Member.Status.AVAILABLE;
     }
 

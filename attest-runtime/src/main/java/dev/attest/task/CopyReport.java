@@ -20,4 +20,8 @@ public record CopyReport(
         @Nullable Verdict verdict,
         boolean isBlocked,
         long processedCount,
-        long diskBytes) {}
+        long diskBytes) {
+    public boolean isRebuilding() {
+        return verdict != null && verdict.kind() == Verdict.Kind.REBUILD;
+    }
+}

@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -116,15 +116,15 @@ final class ModelApplication {
     }
 
     ModelWorker startWorker() {
-        return startProcess(createId(), new TreeSet<>());
+        return startProcess(createId(), new TreeMap<>());
     }
 
     /** Starts a process with the directory ID and the disk contents of {@code worker}. */
     ModelWorker startSuccessor(ModelWorker worker) {
-        return startProcess(worker.id.directoryId(), new TreeSet<>(worker.disk));
+        return startProcess(worker.id.directoryId(), new TreeMap<>(worker.disk));
     }
 
-    private ModelWorker startProcess(UUID directoryId, SortedSet<Integer> disk) {
+    private ModelWorker startProcess(UUID directoryId, SortedMap<Integer, Long> disk) {
         WorkerSettings settings =
                 new WorkerSettings("app", "", "", 1, standbyCount, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
         ModelWorker worker = new ModelWorker(this, new WorkerId(directoryId, createId()), disk, settings);

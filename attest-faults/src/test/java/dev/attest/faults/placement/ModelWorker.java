@@ -26,7 +26,6 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,7 +39,8 @@ final class ModelWorker extends Loop {
     private static final long REPLAY_MS = 100;
     private static final int MAX_FIRST_FETCH_MS = 3_000;
     private static final int CATCH_UP_SPEED = 3;
-    private static final long END_OFFSET = 100_000;
+    private static final long INITIAL_END_OFFSET = 100_000;
+    private static final long OFFSET_INTERVAL_MS = 50;
 
     private static final class Copy {
         PhaseName phase = PhaseName.CLOSED;
@@ -55,8 +55,8 @@ final class ModelWorker extends Loop {
     final WorkerId id;
     final SimulatedLog log;
 
-    /** The partitions with complete state; a restarted worker shares it. */
-    final SortedSet<Integer> disk;
+    /** The changelog offset of each partition with complete state; a restarted worker shares it. */
+    final SortedMap<Integer, Long> disk;
 
     long rebuildMs = REBUILD_MS;
     boolean isLeaving;
@@ -77,7 +77,7 @@ final class ModelWorker extends Loop {
     private boolean isPaused;
     private boolean isDead;
 
-    ModelWorker(ModelApplication application, WorkerId id, SortedSet<Integer> disk, WorkerSettings settings) {
+    ModelWorker(ModelApplication application, WorkerId id, SortedMap<Integer, Long> disk, WorkerSettings settings) {
         super(application.scheduler);
         this.application = application;
         this.id = id;
@@ -87,7 +87,7 @@ final class ModelWorker extends Loop {
         log = application.cluster.connect();
         control = new ControlReader(log, ModelApplication.TOPICS.getControl(), this);
         writer = new ControlWriter(log, ModelApplication.TOPICS.getControl());
-        disk.forEach(partition -> copies.put(partition, new Copy()));
+        disk.keySet().forEach(partition -> copies.put(partition, new Copy()));
         setWakeup(() -> scheduleAt(scheduler.getMonotonicMs() + 1));
         wake();
     }
@@ -202,10 +202,12 @@ final class ModelWorker extends Loop {
         }
         if (copy.phase == PhaseName.CLOSED) {
             boolean isEmptyLog = !application.startedPartitions.contains(partition);
-            copy.readyMs = getNowMs() + (disk.contains(partition) || isEmptyLog ? REPLAY_MS : rebuildMs);
+            copy.readyMs = getNowMs() + (disk.containsKey(partition) || isEmptyLog ? REPLAY_MS : rebuildMs);
         }
         boolean isReady = hasReached(copy.readyMs);
-        if (isReady && disk.add(partition) && application.startedPartitions.contains(partition)) {
+        if (isReady
+                && disk.put(partition, getEndOffset()) == null
+                && application.startedPartitions.contains(partition)) {
             application.restoreCount++;
             application.ownerRebuildCount += isOwner ? 1 : 0;
         }
@@ -257,14 +259,19 @@ final class ModelWorker extends Loop {
         copy.inputLag = (long) (ratePerMs * (backlogMs - processedMs));
     }
 
+    private long getEndOffset() {
+        return INITIAL_END_OFFSET + getNowMs() / OFFSET_INTERVAL_MS;
+    }
+
     private WorkerReport createReport() {
         List<CopyReport> reports = new ArrayList<>();
         copies.forEach((partition, copy) -> {
-            long lag = END_OFFSET * Math.max(0, copy.readyMs - getNowMs()) / rebuildMs;
-            long offset = copy.phase != PhaseName.CLOSED ? END_OFFSET - lag : disk.contains(partition) ? 0 : -1;
-            Verdict verdict = lag > 0 && !disk.contains(partition) && application.startedPartitions.contains(partition)
-                    ? new Verdict(Verdict.Kind.REBUILD, "")
-                    : null;
+            long lag = getEndOffset() * Math.max(0, copy.readyMs - getNowMs()) / rebuildMs;
+            long offset = disk.getOrDefault(partition, copy.phase == PhaseName.CLOSED ? -1 : getEndOffset() - lag);
+            Verdict verdict =
+                    lag > 0 && !disk.containsKey(partition) && application.startedPartitions.contains(partition)
+                            ? new Verdict(Verdict.Kind.REBUILD, "")
+                            : null;
             reports.add(new CopyReport(
                     partition,
                     copy.phase,

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Outages of workers that keep their disks, with large copies, slow rebuilds, skewed load and input backlogs. */
 class OutageTest {
@@ -79,6 +80,45 @@ class OutageTest {
         application.resetCounters();
         application.scheduler.runFor(30_000);
         assertThat(application.placementCount).isZero();
+    }
+
+    /** The same processes return each time, so they count as unreliable, and the coordinator is among them. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void repeatedPartitionsAlwaysFindCaughtUpStandbys(int seed) {
+        random.setSeed(seed);
+        ModelApplication application = startApplication(6);
+        List<ModelWorker> workers = application.listLiveWorkers();
+        application.resetCounters();
+        for (int round = 0; round < 24; round++) {
+            ModelWorker victim = workers.get(round % workers.size());
+            assertThat(application.listTasks(victim))
+                    .as("tasks of the victim of round %d", round)
+                    .hasSizeLessThanOrEqualTo(TASKS_PER_WORKER * 3 / 2)
+                    .allMatch(partition -> workers.stream().anyMatch(worker -> worker.isStandby(partition)));
+            victim.log.getConnection().setBlocked(true, true);
+            application.scheduler.runFor(5_000);
+            victim.log.getConnection().setBlocked(false, false);
+            application.scheduler.runFor(10_000 + random.nextInt(2_000));
+        }
+        assertThat(application.restoreCount).as("new copies").isZero();
+    }
+
+    @Test
+    void workersThatStopTogetherKeepTheirTasks() {
+        ModelApplication application = startApplication(6);
+        List<ModelWorker> workers = application.listLiveWorkers();
+        List<List<Integer>> expected =
+                workers.stream().map(application::listTasks).toList();
+
+        workers.forEach(worker -> application.scheduler.schedule(random.nextInt(800), () -> worker.isLeaving = true));
+        application.waitUntil(() -> application.listLiveWorkers().isEmpty());
+        application.scheduler.runFor(5_000);
+        List<ModelWorker> successors =
+                workers.stream().map(application::startSuccessor).toList();
+        application.waitUntilRunning();
+
+        assertThat(successors.stream().map(application::listTasks)).isEqualTo(expected);
     }
 
     @Test

@@ -65,6 +65,24 @@ class LowDiskTest {
         assertThat(wipes).isEmpty();
     }
 
+    @Test
+    void standbysAvoidWorkerWithoutDiskSpace() {
+        startWorkers(4, 1);
+        producer.stop();
+        runFor(10_000);
+        limitFirstDisk(1.1);
+
+        fleet.machines().get(3).setEnabled(false);
+        fleet.machines().get(3).crash(true);
+        runFor(25_000);
+        assertThat(countCopies(PhaseName.RESTORING)).isPositive();
+        runFor(35_000);
+
+        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT);
+        assertThat(countCopies(PhaseName.STANDBY)).isEqualTo(TASK_COUNT);
+        assertThat(countCopies(PhaseName.RESTORING)).isZero();
+    }
+
     /** Runs the workers under load for a minute. */
     private void startWorkers(int workerCount, int standbyCount) {
         WorkerSettings settings = new WorkerSettings(

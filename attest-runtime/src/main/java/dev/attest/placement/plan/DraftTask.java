@@ -69,7 +69,10 @@ final class DraftTask {
     }
 
     boolean canMoveTo(DraftWorker receiver) {
-        return isMovable() && receiver.canRun(this) && (receiver.hasRestoreBudget() || isPlacedOn(receiver));
+        return isMovable()
+                && receiver.canRun(this)
+                && !receiver.isRebuildStalled(this)
+                && (receiver.hasRestoreBudget() || isPlacedOn(receiver));
     }
 
     /** Starts an optional change of owner. It replaces one that this draft has started. */

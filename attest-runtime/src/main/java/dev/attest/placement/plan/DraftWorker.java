@@ -71,10 +71,26 @@ final class DraftWorker {
         CopyReport copy = getCopy(task);
         return copy != null
                 && switch (copy.phase()) {
-                    case RUNNING, SUSPENDED -> true;
+                    // A worker that was cut off reports these until it learns of the fence.
+                    case RUNNING, SUSPENDED -> this == task.owner || hasClaim(task);
                     case STANDBY -> copy.changelogLag() <= DraftTask.MAX_CAUGHT_UP_LAG;
                     case RESTORING, ACQUIRING, HALTED, CLOSED -> false;
                 };
+    }
+
+    private boolean hasClaim(DraftTask task) {
+        return task.state.control().claims().stream()
+                .anyMatch(claim -> claim.value().worker().equals(member.id()));
+    }
+
+    /** Returns whether it cannot build copies and may need to for {@code task}. A closed copy can be incomplete. */
+    boolean isRebuildStalled(DraftTask task) {
+        return member.areRebuildsStalled()
+                && (getOffset(task) < 0 || isBuildingStandby(task) || hasPhase(task, PhaseName.CLOSED));
+    }
+
+    boolean isBuildingStandby(DraftTask task) {
+        return hasPhase(task, PhaseName.RESTORING) && OwnerSelector.isRebuilding(getCopy(task));
     }
 
     boolean hasRestoreBudget() {

@@ -53,6 +53,7 @@ final class LoadBalancer {
                 && receiver.getStatus() == Member.Status.AVAILABLE
                 && isOffered(task)
                 && !isShortOfCopies(getDonor(task))
+                && (receiver.getOffset(task) >= 0 || mayBuildCopy(receiver))
                 && receiver.canRun(task)
                 && threshold * receiver.getUtilization(task.state.weight())
                         <= getDonor(task).getUtilization(0) + ROUNDING_ERROR) {
@@ -99,7 +100,8 @@ final class LoadBalancer {
     }
 
     private boolean mayBuildCopy(DraftWorker worker) {
-        return draft.state.scope().includes(Scope.BALANCE_LOAD) || isShortOfCopies(worker);
+        return !worker.member.areRebuildsStalled()
+                && (draft.state.scope().includes(Scope.BALANCE_LOAD) || isShortOfCopies(worker));
     }
 
     /** Returns whether {@code worker} cannot reach its share of the tasks without further copies, as a new one. */

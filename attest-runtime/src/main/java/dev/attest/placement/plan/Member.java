@@ -8,11 +8,18 @@ import java.util.Map;
  * One worker process as the planner sees it.
  *
  * @param copies its copies by partition; empty unless it is alive
+ * @param areRebuildsStalled whether it has recently failed to build new copies, typically for lack of disk space
  */
-public record Member(WorkerId id, Status status, String zone, int threadCount, Map<Integer, CopyReport> copies) {
+public record Member(
+        WorkerId id,
+        Status status,
+        String zone,
+        int threadCount,
+        Map<Integer, CopyReport> copies,
+        boolean areRebuildsStalled) {
     /** The failure detector's finding. */
     public enum Status {
-        /** Has neither sent its copies nor timed out. Its tasks stay where they are. */
+        /** Has neither sent its copies nor timed out, or has only just begun to leave. Its tasks stay where they are. */
         PENDING,
         AVAILABLE,
         /** Has recovered from a stall or from repeated pauses. It takes over from failed workers, but is no target for balancing. */

@@ -2,7 +2,6 @@ package dev.attest.placement.plan;
 
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
-import dev.attest.task.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +38,12 @@ final class OwnerSelector {
                     && owner.getStatus() == Member.Status.LEAVING
                     && !hasPendingMember
                     && draft.candidates.stream().noneMatch(worker -> worker.canRun(task))) {
+                // The first standby gets the task at the next start, so that should be the worker that has just handed
+                // it over.
+                task.standbys.stream()
+                        .filter(standby -> standby.member.id().directoryId().equals(task.state.formerDirectoryId()))
+                        .findFirst()
+                        .ifPresent(task::setOwner);
                 task.setOwner(null);
             }
         }
@@ -105,7 +110,10 @@ final class OwnerSelector {
     private static void completeMove(DraftTask task, DraftWorker owner, HandoverPacer pacer) {
         DraftWorker target = task.target;
         DraftWorker replaced = task.replacedStandby;
-        if (target != null && (owner.hasPhase(task, PhaseName.HALTED) || target.hasPhase(task, PhaseName.HALTED))) {
+        if (target != null
+                && (owner.hasPhase(task, PhaseName.HALTED)
+                        || target.hasPhase(task, PhaseName.HALTED)
+                        || target.isRebuildStalled(task))) {
             task.endMove();
         } else if (target != null && target.isCaughtUp(task) && replaced != null) {
             task.endMove();
@@ -128,7 +136,7 @@ final class OwnerSelector {
     }
 
     static boolean isRebuilding(@Nullable CopyReport copy) {
-        return copy != null && copy.verdict() != null && copy.verdict().kind() == Verdict.Kind.REBUILD;
+        return copy != null && copy.isRebuilding();
     }
 
     /**

@@ -9,7 +9,7 @@ public final class Planner {
         OwnerSelector.selectOwners(draft);
         StandbySelector standbys = new StandbySelector(draft);
         standbys.removeSurplusStandbys();
-        standbys.reuseReturnedCopies();
+        standbys.reuseRetainedCopies();
         if (state.scope() != ClusterState.Scope.REPAIR) {
             LoadBalancer.startMoves(draft);
         }

@@ -16,6 +16,7 @@ final class StandbyRanking {
 
     private static final int OVERFULL = 4;
     private static final int SAME_ZONE = 8;
+    private static final int REBUILD_STALLED = 16;
 
     /** A failed worker's tasks go to about this many workers at least, even if they then serve a further broker. */
     private static final int MIN_SPREAD = 4;
@@ -50,7 +51,8 @@ final class StandbyRanking {
     int computePenalty(DraftWorker worker) {
         int otherCount = worker.standbyCount - (task.standbys.contains(worker) ? 1 : 0);
         double maxCount = MAX_SHARE * draft.getStandbyShare(worker);
-        return (draft.hasZones() && worker.sharesZone(owner) ? SAME_ZONE : 0)
+        return (worker.isRebuildStalled(task) ? REBUILD_STALLED : 0)
+                + (draft.hasZones() && worker.sharesZone(owner) ? SAME_ZONE : 0)
                 + (otherCount > maxCount ? OVERFULL : 0)
                 + (inheritedCounts.getOrDefault(worker, 0) >= maxInheritedCount ? CONCENTRATED : 0)
                 + (worker.countTasks(task.group) == 0 ? FURTHER_BROKER : 0);

@@ -30,7 +30,10 @@ final class StandbySelector {
             List<DraftWorker> removable = new ArrayList<>();
             for (DraftWorker worker : List.copyOf(task.standbys)) {
                 Member.Status status = worker.getStatus();
-                if (status == Member.Status.GONE || status == Member.Status.STALLED || worker.isBlocked(task)) {
+                if (status == Member.Status.GONE
+                        || status == Member.Status.STALLED
+                        || worker.isBlocked(task)
+                        || (worker != task.target && worker.isRebuildStalled(task) && hasAlternative(task))) {
                     task.removeStandby(worker);
                 } else if (worker != task.target) {
                     removable.add(worker);
@@ -42,6 +45,7 @@ final class StandbySelector {
                 DraftWorker formerOwner = draft.findFormerOwner(task);
                 removable.sort(Comparator.<DraftWorker, Boolean>comparing(worker -> !worker.canRun(task))
                         .thenComparing(worker -> !worker.isCaughtUp(task))
+                        .thenComparingLong(worker -> worker.isCaughtUp(task) ? 0 : -worker.getOffset(task))
                         .thenComparing(worker -> worker != formerOwner)
                         .thenComparingInt(ranking::computePenalty)
                         .thenComparingDouble(worker -> worker.getStandbyUtilization(0)));
@@ -50,30 +54,35 @@ final class StandbySelector {
         }
     }
 
-    /** Uses a copy on a disk that has returned instead of a standby that is missing or still being rebuilt. */
-    void reuseReturnedCopies() {
+    private boolean hasAlternative(DraftTask task) {
+        return workers.stream()
+                .anyMatch(worker ->
+                        !task.isPlacedOn(worker) && worker.canRun(task) && !worker.member.areRebuildsStalled());
+    }
+
+    /** Uses a copy that a worker has retained instead of a standby that is missing or has more left to restore. */
+    void reuseRetainedCopies() {
         for (DraftTask task : draft.tasks) {
             DraftWorker owner = task.owner;
             if (owner == null || !task.isMovable()) {
                 continue;
             }
-            for (DraftWorker holder : task.holders) {
-                // A copy reports offset 0 only until it is opened, so each is tried once.
-                if (holder.getStatus() == Member.Status.AVAILABLE
-                        && !task.isPlacedOn(holder)
-                        && holder.getOffset(task) == 0
-                        && !OwnerSelector.isRebuilding(holder.getCopy(task))
-                        && !(draft.hasZones() && holder.sharesZone(owner))) {
-                    reuseCopy(task, holder);
-                }
-            }
+            task.holders.stream()
+                    .filter(holder -> !task.isPlacedOn(holder)
+                            && holder.canRun(task)
+                            && holder.getOffset(task) >= 0
+                            // Its copy can be the one that it failed to complete.
+                            && !holder.member.areRebuildsStalled()
+                            && !(draft.hasZones() && holder.sharesZone(owner)))
+                    .max(Comparator.comparingLong(holder -> holder.getOffset(task)))
+                    .ifPresent(holder -> reuseCopy(task, holder));
         }
     }
 
     private void reuseCopy(DraftTask task, DraftWorker holder) {
         task.standbys.stream()
-                .filter(standby -> standby.hasPhase(task, PhaseName.RESTORING)
-                        && OwnerSelector.isRebuilding(standby.getCopy(task)))
+                .filter(standby -> standby.isBuildingStandby(task)
+                        && holder.getOffset(task) - standby.getOffset(task) > DraftTask.MAX_CAUGHT_UP_LAG)
                 .findFirst()
                 .ifPresent(task::removeStandby);
         if (task.standbys.size() < draft.state.standbyCount()) {

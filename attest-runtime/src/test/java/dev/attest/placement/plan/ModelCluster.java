@@ -109,7 +109,8 @@ final class ModelCluster {
                         worker.status,
                         worker.zone,
                         worker.threadCount,
-                        worker.status.isDead() ? Map.of() : worker.copies))
+                        worker.status.isDead() ? Map.of() : worker.copies,
+                        false))
                 .toList();
         List<TaskState> tasks = IntStream.range(0, placements.length)
                 .mapToObj(i -> new TaskState(

@@ -166,6 +166,39 @@ class PlannerTest {
     }
 
     @Test
+    void replacesRebuildingStandbyOnlyByRetainedCopyThatIsAhead() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Worker rebuilder = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
+        rebuilder.copies.put(0, new CopyReport(0, PhaseName.RESTORING, 30_000, 70_000, 0, rebuild, false, 0, 0));
+        Worker holder = cluster.addWorkers(1).get(0);
+
+        holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 20_000));
+        assertThat(cluster.applyPlan().placements()).isEmpty();
+
+        holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 99_000));
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].standbys()).containsExactly(holder.id);
+    }
+
+    @Test
+    void givesNoTaskToWorkerThatHasNotNoticedItsFence() {
+        ModelCluster cluster = startCluster(8, 2, 1, 1);
+        Worker victim = cluster.listAvailable().get(0);
+        victim.status = Member.Status.ABSENT;
+        cluster.converge();
+
+        victim.status = Member.Status.AVAILABLE;
+        for (int round = 0; round < 5; round++) {
+            cluster.applyPlan();
+        }
+        assertThat(cluster.listTasks(victim)).isEmpty();
+
+        cluster.converge();
+        assertThat(cluster.listTasks(victim)).hasSize(4);
+    }
+
+    @Test
     void movesTaskOffBlockedCopyForGood() {
         ModelCluster cluster = startCluster(2, 2, 1, 1);
         Worker worker = cluster.workers.get(cluster.placements[0].owner());
