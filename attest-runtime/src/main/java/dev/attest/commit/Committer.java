@@ -82,6 +82,11 @@ public final class Committer implements AutoCloseable {
         return stalledSinceMs;
     }
 
+    /** Ends the stall of a thread that has lost all its tasks, and so has no commit that could end it. */
+    public void clearStall() {
+        stalledSinceMs = Long.MAX_VALUE;
+    }
+
     /** Finishes or starts a transaction, or replaces the session. Returns whether tasks need another step. */
     public boolean poll() {
         if (session == null) {

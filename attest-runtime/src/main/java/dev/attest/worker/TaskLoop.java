@@ -3,6 +3,7 @@ package dev.attest.worker;
 import dev.attest.commit.Committer;
 import dev.attest.commit.InputDeferral;
 import dev.attest.log.LogReader;
+import dev.attest.ownership.OwnershipContext;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.task.Task;
@@ -79,6 +80,9 @@ final class TaskLoop extends Loop implements TaskHost {
         slots.removeIf(this::handOver);
         pollCommitter();
         publishOffsets();
+        if (committer.getStalledSinceMs() < getNowMs() - context.settings().failureTimeoutMs() && !hasTaskToCommit()) {
+            committer.clearStall();
+        }
         stalledSinceMs = committer.getStalledSinceMs();
         if (isClosing() && slots.stream().allMatch(slot -> slot.getTask().isClosed())) {
             committer.close();
@@ -121,6 +125,14 @@ final class TaskLoop extends Loop implements TaskHost {
 
     private boolean hasRunningTask() {
         return slots.stream().anyMatch(slot -> slot.getTask().isRunning());
+    }
+
+    private boolean hasTaskToCommit() {
+        OwnershipContext ownership = context.ownership();
+        return slots.stream()
+                .map(TaskSlot::getTask)
+                .anyMatch(task -> task.holdsLease()
+                        || ownership.control().getTask(task.getPartition()).isOwner(ownership.worker()));
     }
 
     private void pollCommitter() {
