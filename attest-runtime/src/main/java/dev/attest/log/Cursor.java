@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed records of one partition, in order. One thread at a time calls it. */
 public interface Cursor extends AutoCloseable {
+    /** The lag from which input is a backlog, which is fetched and processed for throughput rather than latency. */
+    long MIN_BACKLOG_OFFSETS = 1 << 16;
+
     /**
      * Committed records and the position after them. The list is empty when only markers or aborted records were read.
      */

@@ -77,8 +77,8 @@ final class ActiveTask implements Participant {
         if (!Backpressure.admitWrite(store, host)) {
             return false;
         }
-        if (!host.getCommitter().isFull() && execution.processInput()) {
-            int sliceCount = host.recordProcessing(execution.getInputLag());
+        if (host.mayProcess(changelog.partition()) && execution.processInput()) {
+            int sliceCount = host.recordProcessing(changelog.partition(), execution.getInputLag());
             while (sliceCount > 0 && execution.processInput()) {
                 sliceCount--;
             }

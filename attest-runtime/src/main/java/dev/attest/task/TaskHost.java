@@ -27,7 +27,10 @@ public interface TaskHost extends Scheduling {
      * Notes that a task has processed a slice of input and has {@code inputLag} left, and schedules the next step.
      * Returns the number of further slices that it may process in this one.
      */
-    int recordProcessing(long inputLag);
+    int recordProcessing(int partition, long inputLag);
+
+    /** Returns whether the running task of {@code partition} may process input in this step. */
+    boolean mayProcess(int partition);
 
     /** Returns whether the worker is closing its copies. */
     boolean isClosing();

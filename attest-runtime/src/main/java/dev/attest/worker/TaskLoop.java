@@ -39,6 +39,7 @@ final class TaskLoop extends Loop implements TaskHost {
     private final List<TaskSlot> slots = new ArrayList<>();
     private final RestoreBudget restoreBudget = new RestoreBudget();
     private final SliceShares sliceShares = new SliceShares();
+    private final BacklogQueue backlogQueue = new BacklogQueue();
     private Map<TopicPartition, Long> publishedOffsets = Map.of();
     private volatile long stalledSinceMs = Long.MAX_VALUE;
     private long nextPublishMs = Long.MIN_VALUE;
@@ -97,6 +98,7 @@ final class TaskLoop extends Loop implements TaskHost {
         restoreBudget.startStep(hasRunningTask(), updateTime());
         sliceShares.startStep();
         deferral.startStep();
+        backlogQueue.startStep();
         int slotCount = slots.size();
         int nextFirstIndex = -1;
         for (int count = 0; count < slotCount; count++) {
@@ -209,11 +211,23 @@ final class TaskLoop extends Loop implements TaskHost {
     }
 
     @Override
-    public int recordProcessing(long inputLag) {
+    public boolean mayProcess(int partition) {
+        if (committer.isFull()) {
+            return false;
+        }
+        boolean isWaiting = backlogQueue.isWaiting(partition);
+        if (isWaiting) {
+            scheduleStep(0);
+        }
+        return !isWaiting;
+    }
+
+    @Override
+    public int recordProcessing(int partition, long inputLag) {
         restoreBudget.recordProcessing();
         deferral.recordProcessing();
         scheduleStep(0);
-        return sliceShares.countExtraSlices(inputLag);
+        return Math.max(sliceShares.countExtraSlices(inputLag), backlogQueue.countExtraSlices(partition, inputLag));
     }
 
     @Override

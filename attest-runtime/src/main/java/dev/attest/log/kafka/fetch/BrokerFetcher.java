@@ -172,7 +172,7 @@ final class BrokerFetcher {
                             state.topicId,
                             position.offset(),
                             FetchRequest.INVALID_LOG_START_OFFSET,
-                            partitionBytes,
+                            demand.isBulk() ? Math.min(maxBytes, settings.maxPartitionBytes()) : partitionBytes,
                             state.leader.epoch,
                             position.leaderEpoch() < 0 ? Optional.empty() : Optional.of(position.leaderEpoch())));
         }

@@ -40,7 +40,12 @@ public final class FetchQueues {
      *
      * @param isLow whether its queue is short enough to justify a request
      */
-    record Demand(QueueCursor cursor, InputPosition position, boolean isLow) {}
+    record Demand(QueueCursor cursor, InputPosition position, boolean isLow) {
+        /** Returns whether the fetch may exceed the cursor's share, so that a backlog is read in long pieces. */
+        boolean isBulk() {
+            return position.offset() >= 0 && cursor.getEndOffset() - position.offset() >= Cursor.MIN_BACKLOG_OFFSETS;
+        }
+    }
 
     private final long totalLimitBytes;
     private final long backlogLimitBytes;
