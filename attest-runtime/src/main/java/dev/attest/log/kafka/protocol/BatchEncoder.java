@@ -17,7 +17,10 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one partition's records of a transaction at a time, in one buffer that therefore stays in the CPU cache. */
+/**
+ * Encodes one partition's records of a transaction at a time. With LZ4 it compresses each block as it fills, so the
+ * buffer stays in the CPU cache, and the size limit applies to the compressed batch.
+ */
 @SuppressWarnings("ByteBufferBackingArray") // Both buffers are whole arrays.
 final class BatchEncoder {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
@@ -27,7 +30,7 @@ final class BatchEncoder {
 
     private final Compression compression;
     private final Map<String, TopicCompressor> compressorsByTopic = new HashMap<>();
-    private ByteBuffer compressionBuffer = ByteBuffer.allocate(0);
+    private ByteBuffer compressionBuffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES);
     private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES).position(HEADER_BYTES);
 
     BatchEncoder(Compression compression) {
@@ -46,23 +49,8 @@ final class BatchEncoder {
         return encoder.batches;
     }
 
-    /** Returns room for the header and the compressed records, up to its position, or null. */
-    private @Nullable ByteBuffer compressRecords(String topic, int recordCount) {
-        if (compressionBuffer.capacity() < Lz4FrameEncoder.computeMaxBytes(buffer.capacity())) {
-            compressionBuffer = ByteBuffer.allocate(Lz4FrameEncoder.computeMaxBytes(buffer.capacity()));
-        }
-        return compressorsByTopic
-                .computeIfAbsent(topic, absent -> new TopicCompressor(compression))
-                .compressRecords(
-                        buffer.array(),
-                        HEADER_BYTES,
-                        buffer.position(),
-                        recordCount,
-                        compressionBuffer.clear().position(HEADER_BYTES));
-    }
-
     private final class PartitionEncoder implements RecordSpan.Visitor {
-        private final String topic;
+        private final TopicCompressor compressor;
         private final ProducerEpoch producer;
         private final int maxBatchBytes;
         private final long nowMs;
@@ -72,8 +60,14 @@ final class BatchEncoder {
         private long baseTimestampMs;
         private long maxTimestampMs;
 
+        /** The batch's first records, which have moved from {@link #buffer} to {@link #compressionBuffer}. */
+        private int compressedCount;
+
+        /** The position in {@link #buffer} beyond which a record needs {@link #makeRoom}. */
+        private int bufferLimit;
+
         PartitionEncoder(String topic, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
-            this.topic = topic;
+            compressor = compressorsByTopic.computeIfAbsent(topic, absent -> new TopicCompressor(compression));
             this.producer = producer;
             this.maxBatchBytes = maxBatchBytes;
             this.nowMs = nowMs;
@@ -82,13 +76,11 @@ final class BatchEncoder {
         @Override
         public void visitRecord(long recordTimestampMs, byte[] array, int contentStart, int contentLength) {
             int maxRecordBytes = DefaultRecord.MAX_RECORD_OVERHEAD + contentLength;
-            if (recordCount > 0 && buffer.position() + maxRecordBytes > maxBatchBytes) {
-                sealBatch();
+            if (buffer.position() + maxRecordBytes > bufferLimit) {
+                makeRoom(maxRecordBytes);
             }
             if (buffer.remaining() < maxRecordBytes) {
-                int capacity =
-                        Math.max(buffer.position() + maxRecordBytes, Math.min(4 * buffer.capacity(), maxBatchBytes));
-                buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+                buffer = reserveBytes(buffer, maxRecordBytes);
             }
             long timestampMs = recordTimestampMs < 0 ? nowMs : recordTimestampMs;
             if (recordCount == 0) {
@@ -107,9 +99,56 @@ final class BatchEncoder {
             buffer.put(array, contentStart, contentLength);
         }
 
+        private void makeRoom(int maxRecordBytes) {
+            int blockBytes = Math.max(Lz4FrameEncoder.BLOCK_BYTES, maxRecordBytes);
+            boolean isIncremental = compressor.isIncremental();
+            if (recordCount > 0) {
+                isIncremental = isIncremental && compressBuffer();
+                int requiredBytes = isIncremental
+                        ? compressionBuffer.position() + Lz4FrameEncoder.computeMaxBytes(blockBytes)
+                        : buffer.position() + maxRecordBytes;
+                if (requiredBytes > maxBatchBytes) {
+                    sealBatch();
+                    isIncremental = compressor.isIncremental();
+                }
+            }
+            bufferLimit = isIncremental ? Math.min(maxBatchBytes, HEADER_BYTES + blockBytes) : maxBatchBytes;
+        }
+
+        /** Moves the records of {@link #buffer} to {@link #compressionBuffer}, or returns false if that does not pay. */
+        private boolean compressBuffer() {
+            int addedCount = recordCount - compressedCount;
+            if (compressedCount == 0) {
+                compressionBuffer.clear().position(HEADER_BYTES);
+            }
+            compressionBuffer = reserveBytes(compressionBuffer, Lz4FrameEncoder.computeMaxBytes(buffer.position()));
+            if (compressedCount > 0) {
+                compressor.appendRecords(buffer.array(), HEADER_BYTES, buffer.position(), addedCount, compressionBuffer);
+            } else {
+                ByteBuffer result =
+                        compressor.compressRecords(buffer.array(), HEADER_BYTES, buffer.position(), addedCount, compressionBuffer);
+                if (result == null) {
+                    return false;
+                }
+                compressionBuffer = result;
+            }
+            compressedCount = recordCount;
+            buffer.position(HEADER_BYTES);
+            return true;
+        }
+
+        /** Returns {@code target} or a larger copy, with {@code byteCount} bytes remaining. */
+        private ByteBuffer reserveBytes(ByteBuffer target, int byteCount) {
+            if (target.remaining() >= byteCount) {
+                return target;
+            }
+            int capacity = Math.max(target.position() + byteCount, Math.min(4 * target.capacity(), maxBatchBytes));
+            return ByteBuffer.allocate(capacity).put(target.flip());
+        }
+
         private void sealBatch() {
-            ByteBuffer compressed = compressRecords(topic, recordCount);
-            ByteBuffer content = compressed != null ? compressed : buffer;
+            boolean isCompressed = compressedCount == recordCount || compressBuffer();
+            ByteBuffer content = isCompressed ? compressionBuffer : buffer;
             ByteBuffer batch = ByteBuffer.wrap(Arrays.copyOf(content.array(), content.position()));
             DefaultRecordBatch.writeHeader(
                     batch,
@@ -117,7 +156,7 @@ final class BatchEncoder {
                     /* lastOffsetDelta= */ recordCount - 1,
                     batch.limit(),
                     RecordBatch.CURRENT_MAGIC_VALUE,
-                    compressed != null ? compression.type() : CompressionType.NONE,
+                    isCompressed ? compression.type() : CompressionType.NONE,
                     TimestampType.CREATE_TIME,
                     baseTimestampMs,
                     maxTimestampMs,
@@ -132,6 +171,7 @@ final class BatchEncoder {
             batches.add(new Batch(baseSequence, recordCount, MemoryRecords.readableRecords(batch.rewind())));
             baseSequence += recordCount;
             recordCount = 0;
+            compressedCount = 0;
             buffer.position(HEADER_BYTES);
         }
     }

@@ -16,7 +16,8 @@ final class Lz4FrameEncoder {
     /** The magic number; version 1 with independent blocks and no checksums; 64 KiB blocks; the header's checksum. */
     private static final byte[] FRAME_HEADER = HexFormat.of().parseHex("04224d18" + "60" + "40" + "82");
 
-    private static final int BLOCK_BYTES = 64 << 10;
+    static final int BLOCK_BYTES = 64 << 10;
+    private static final int END_MARK = 0;
     private static final int UNCOMPRESSED_FLAG = 1 << 31;
     private static final int MIN_TEMPLATE_RECORD_COUNT = 64;
     private static final int BLOCKS_PER_TRIAL = 256;
@@ -36,8 +37,13 @@ final class Lz4FrameEncoder {
 
     /** Appends the frame of the {@code recordCount} records from {@code start} up to {@code end} to {@code target}. */
     void encodeFrame(byte[] source, int start, int end, int recordCount, ByteBuffer target) {
+        extendFrame(source, start, end, recordCount, target.put(FRAME_HEADER).putInt(END_MARK));
+    }
+
+    /** Adds records to the frame that ends at the position of {@code target}. */
+    void extendFrame(byte[] source, int start, int end, int recordCount, ByteBuffer target) {
         int recordBytes = Math.max(1, (end - start) / recordCount);
-        ByteBuffer frame = target.duplicate().order(ByteOrder.LITTLE_ENDIAN).put(FRAME_HEADER);
+        ByteBuffer frame = target.duplicate().order(ByteOrder.LITTLE_ENDIAN).position(target.position() - Integer.BYTES);
         for (int blockStart = start; blockStart < end; blockStart += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, end - blockStart);
             int output = frame.position() + Integer.BYTES;
@@ -48,7 +54,7 @@ final class Lz4FrameEncoder {
                 frame.putInt(length | UNCOMPRESSED_FLAG).put(source, blockStart, length);
             }
         }
-        target.position(frame.putInt(0).position());
+        target.position(frame.putInt(END_MARK).position());
     }
 
     private int compressBlock(byte[] source, int start, int length, int recordBytes, byte[] target, int output) {

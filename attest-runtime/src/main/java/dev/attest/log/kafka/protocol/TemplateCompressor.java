@@ -19,6 +19,7 @@ final class TemplateCompressor {
     static final int TARGET_PADDING_BYTES = 8;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
     private static final int SAMPLE_RECORD_COUNT = 64;
     private static final int MIN_MATCH_BYTES = 4;
     private static final int MAX_TOKEN_LENGTH = 15;
@@ -111,12 +112,20 @@ final class TemplateCompressor {
         return output + end - literalStart;
     }
 
+    /** Tests 8 positions at a time for the word's first two bytes, so the length of a number causes no branch. */
     private static int findWord(byte[] source, int start, int end, long word) {
-        int index = start;
-        while (index < end && getWord(source, index) != word) {
-            index++;
+        long firstBytes = (word & 0xFF) * LOW_BITS;
+        long secondBytes = (word >>> 8 & 0xFF) * LOW_BITS;
+        for (int index = start; index < end; index += Long.BYTES) {
+            long differences = (getWord(source, index) ^ firstBytes) | (getWord(source, index + 1) ^ secondBytes);
+            for (long zeros = (differences - LOW_BITS) & ~differences & LOW_BITS << 7; zeros != 0; zeros &= zeros - 1) {
+                int candidate = index + (Long.numberOfTrailingZeros(zeros) >>> 3);
+                if (getWord(source, candidate) == word) {
+                    return Math.min(candidate, end);
+                }
+            }
         }
-        return index;
+        return end;
     }
 
     private static int findMatchEnd(byte[] source, int start, int end, int distance) {

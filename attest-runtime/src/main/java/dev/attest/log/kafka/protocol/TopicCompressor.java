@@ -1,4 +1,5 @@
 package dev.attest.log.kafka.protocol;
+import java.util.Objects;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +24,16 @@ final class TopicCompressor {
 
     TopicCompressor(Compression compression) {
         this.compression = compression;
+    }
+
+    /** Returns whether {@link #appendRecords} is supported. */
+    boolean isIncremental() {
+        return compression.type() == CompressionType.LZ4;
+    }
+
+    /** Adds records to a {@code target} that {@link #compressRecords} has returned, which again has room for them. */
+    void appendRecords(byte[] source, int start, int end, int recordCount, ByteBuffer target) {
+        Objects.requireNonNull(lz4).extendFrame(source, start, end, recordCount, target);
     }
 
     /**
