@@ -1,4 +1,6 @@
 package dev.attest.payments;
+import dev.attest.api.SliceDeserializer;
+import java.util.Arrays;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -19,7 +21,7 @@ final class PaymentParser {
             (topic, value) -> {
                 throw new UnsupportedOperationException("the payments job does not write topic " + topic);
             },
-            (topic, value) -> parseValue(value));
+            (SliceDeserializer<ParsedValue>) PaymentParser::parseValue);
 
     private static final int MAX_VALUE_BYTES = 1 << 20;
     private static final int MAX_NESTING_DEPTH = 64;
@@ -43,12 +45,12 @@ final class PaymentParser {
 
     private PaymentParser() {}
 
-    static ParsedValue parseValue(byte[] value) {
-        if (value.length > MAX_VALUE_BYTES) {
-            return new ParsedValue.Invalid("value has " + value.length + " bytes; the limit is " + MAX_VALUE_BYTES);
+    static ParsedValue parseValue(byte[] array, int start, int end) {
+        if (end - start > MAX_VALUE_BYTES) {
+            return new ParsedValue.Invalid("value has " + (end - start) + " bytes; the limit is " + MAX_VALUE_BYTES);
         }
-        ParsedValue payment = PlainPaymentScanner.scanValue(value);
-        return payment != null ? payment : parseWithJackson(value);
+        ParsedValue payment = PlainPaymentScanner.scanValue(array, start, end);
+        return payment != null ? payment : parseWithJackson(Arrays.copyOfRange(array, start, end));
     }
 
     static ParsedValue parseWithJackson(byte[] value) {

@@ -24,13 +24,16 @@ final class PlainPaymentScanner {
 
     private PlainPaymentScanner() {}
 
-    /** Returns null unless {@code json} is a valid payment in plain form. */
-    static ParsedValue.@Nullable Payment scanValue(byte[] json) {
+    /**
+     * Returns null unless the bytes from {@code valueStart} up to {@code valueEnd} are a valid payment in plain form. The
+     * scan of a truncated value can pass {@code valueEnd}, and then does not end there.
+     */
+    static ParsedValue.@Nullable Payment scanValue(byte[] json, int valueStart, int valueEnd) {
         byte[] id = null;
         byte[] currency = null;
         long amountMinor = 0;
         boolean hasAmount = false;
-        int index = skipWhitespace(json, 0);
+        int index = skipWhitespace(json, valueStart);
         for (char separator = '{'; getByte(json, index) == separator; separator = ',') {
             int nameStart = skipWhitespace(json, index + 1);
             int nameEnd = findStringEnd(json, nameStart);
@@ -65,7 +68,7 @@ final class PlainPaymentScanner {
             }
             index = skipWhitespace(json, end);
         }
-        boolean isClosed = getByte(json, index) == '}' && skipWhitespace(json, index + 1) == json.length;
+        boolean isClosed = index < valueEnd && json[index] == '}' && (index + 1 == valueEnd || skipWhitespace(json, index + 1) >= valueEnd);
         return isClosed && id != null && hasAmount && currency != null
                 ? new ParsedValue.Payment(id, id, amountMinor, currency)
                 : null;

@@ -12,8 +12,6 @@ final class ResultWriter {
     private static final byte[] TOTAL = encodeAscii("\",\"total_minor\":");
     private static final byte[] COUNT = encodeAscii(",\"payment_count\":");
 
-    // Escaping makes at most 6 bytes of each byte of a payment ID. The other fields need less than 256.
-    private final byte[] buffer = new byte[6 * Payments.MAX_ID_BYTES + 256];
     private final byte[] partitionField;
     /** The last result of each length, modulo the size. New arrays were a tenth of a worker's allocation. */
     private final byte[][] results = new byte[16][];
@@ -23,41 +21,55 @@ final class ResultWriter {
     }
 
     byte[] writeAccepted(ParsedValue.Payment payment, Total total, long offset) {
-        return writePayment(appendBytes(ACCEPTED, 0), payment, total, offset);
+        return writePayment(ACCEPTED, payment, total, offset);
     }
 
     byte[] writeDuplicate(ParsedValue.Payment payment, Total total, long offset) {
-        return writePayment(appendBytes(DUPLICATE, 0), payment, total, offset);
+        return writePayment(DUPLICATE, payment, total, offset);
     }
 
     byte[] writeRejected(String reason, long offset) {
-        return finishResult(appendBytes(encodeAscii(reason + '"'), appendBytes(REJECTED, 0)), offset);
+        byte[] text = encodeAscii(reason + '"');
+        int end = REJECTED.length + text.length;
+        byte[] result = startResult(end, offset);
+        prependBytes(REJECTED, result, prependBytes(text, result, end));
+        return result;
     }
 
-    private byte[] writePayment(int start, ParsedValue.Payment payment, Total total, long offset) {
-        int end = appendBytes(payment.escapedId(), start);
-        end = appendBytes(payment.currency(), appendBytes(CURRENCY, end));
-        end = NumberOutput.outputLong(total.totalMinor(), buffer, appendBytes(TOTAL, end));
-        end = NumberOutput.outputLong(total.paymentCount(), buffer, appendBytes(COUNT, end));
-        return finishResult(end, offset);
+    private byte[] writePayment(byte[] status, ParsedValue.Payment payment, Total total, long offset) {
+        int currencyStart = status.length + payment.escapedId().length + CURRENCY.length;
+        int totalStart = currencyStart + Identifiers.CURRENCY_LENGTH + TOTAL.length;
+        int countStart = totalStart + Decimals.computeLength(total.totalMinor()) + COUNT.length;
+        int countEnd = countStart + Decimals.computeLength(total.paymentCount());
+        byte[] result = startResult(countEnd, offset);
+        Decimals.writeLong(total.paymentCount(), result, countStart, countEnd);
+        Decimals.writeLong(total.totalMinor(), result, totalStart, prependBytes(COUNT, result, countStart));
+        prependBytes(TOTAL, result, totalStart);
+        System.arraycopy(payment.currency(), 0, result, currencyStart, Identifiers.CURRENCY_LENGTH);
+        int idEnd = prependBytes(CURRENCY, result, currencyStart);
+        prependBytes(status, result, prependBytes(payment.escapedId(), result, idEnd));
+        return result;
     }
 
-    private byte[] finishResult(int start, long offset) {
-        int end = NumberOutput.outputLong(offset, buffer, appendBytes(partitionField, start));
-        buffer[end] = '}';
-        int slot = (end + 1) % results.length;
+    /** Returns an array with the last fields from index {@code start} on. {@link Decimals} needs this reverse order. */
+    private byte[] startResult(int start, long offset) {
+        int offsetStart = start + partitionField.length;
+        int end = offsetStart + Decimals.computeLength(offset);
+        int slot = end & (results.length - 1);
         byte[] result = results[slot];
         if (result == null || result.length != end + 1) {
             result = new byte[end + 1];
             results[slot] = result;
         }
-        System.arraycopy(buffer, 0, result, 0, result.length);
+        result[end] = '}';
+        Decimals.writeLong(offset, result, offsetStart, end);
+        prependBytes(partitionField, result, offsetStart);
         return result;
     }
 
-    private int appendBytes(byte[] bytes, int start) {
-        System.arraycopy(bytes, 0, buffer, start, bytes.length);
-        return start + bytes.length;
+    private static int prependBytes(byte[] bytes, byte[] target, int end) {
+        System.arraycopy(bytes, 0, target, end - bytes.length, bytes.length);
+        return end - bytes.length;
     }
 
     private static byte[] encodeAscii(String text) {

@@ -48,7 +48,7 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
     }
 
     @Override
-    byte[] copyValue(byte[] stored) {
+    byte[] extractValue(byte[] stored) {
         return TimePrefix.getPayload(stored);
     }
 

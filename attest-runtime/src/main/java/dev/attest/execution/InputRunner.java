@@ -1,4 +1,5 @@
 package dev.attest.execution;
+import dev.attest.api.SliceDeserializer;
 
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
@@ -108,7 +109,6 @@ final class InputRunner<K, V> {
             FetchedRecords records, int index, Deserializer<K> keys, Deserializer<V> values) {
         Headers headers = records.readHeaders(index);
         byte[] key = records.copyKey(index);
-        byte[] value = records.copyValue(index);
         return new InputRecord<>(
                 topic,
                 scope.getPartition(),
@@ -116,7 +116,18 @@ final class InputRunner<K, V> {
                 records.getTimestamp(index),
                 headers,
                 key == null ? null : keys.deserialize(topic, headers, key),
-                value == null ? null : values.deserialize(topic, headers, value));
+                deserializeValue(records, index, headers, values));
+    }
+
+    private @Nullable V deserializeValue(FetchedRecords records, int index, Headers headers, Deserializer<V> values) {
+        int length = records.getValueLength(index);
+        if (length == FetchedRecords.NULL_LENGTH) {
+            return null;
+        }
+        int start = records.getValueStart(index);
+        return values instanceof SliceDeserializer<V> slices
+                ? slices.deserializeSlice(records.getArray(), start, start + length)
+                : values.deserialize(topic, headers, records.copyValue(index));
     }
 
     @SuppressWarnings("unchecked") // prepareGroup() adds no other InputRecord.

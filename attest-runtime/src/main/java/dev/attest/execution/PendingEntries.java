@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A key-value store with the writes of the current {@link RecordTransaction} on top. */
-final class PendingEntries implements KeyValueBuffer, RecordTransaction.Participant {
+final class PendingEntries extends RecordTransaction.Participant implements KeyValueBuffer {
     /** Marks a deletion, by identity. */
     private static final byte[] TOMBSTONE = new byte[0];
 
@@ -31,7 +31,7 @@ final class PendingEntries implements KeyValueBuffer, RecordTransaction.Particip
     public byte @Nullable [] get(byte[] key) {
         byte[] pending = Arrays.equals(key, onlyKey) ? onlyValue : writes.get(key);
         if (pending != null) {
-            return pending == TOMBSTONE ? null : pending;
+            return pending == TOMBSTONE ? null : pending.clone();
         }
         try {
             return store.get(key);

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A windowed set with the additions of the current {@link RecordTransaction} on top. They all have live stamps. */
-final class PendingMembers implements WindowedSetBuffer, RecordTransaction.Participant {
+final class PendingMembers extends RecordTransaction.Participant implements WindowedSetBuffer {
     private final WindowedSetBuffer store;
     private final RecordTransaction transaction;
     // Most calls add one pair, which stays out of the map.

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * outputs only if it returns, so a failure costs no replay of earlier records.
  */
 final class RecordTransaction {
-    /** Holds the writes of the current call. */
-    interface Participant {
-        void applyWrites();
+    /** Holds the writes of the current call. A class, because a virtual call costs less than an interface call. */
+    abstract static class Participant {
+        abstract void applyWrites();
 
-        void discardWrites();
+        abstract void discardWrites();
     }
 
     private Participant[] participants = new Participant[4];

@@ -12,7 +12,7 @@ import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
 
 /** The output records since the last drain, followed by those of the current {@link RecordTransaction}. */
-final class StagedOutputs implements RecordTransaction.Participant {
+final class StagedOutputs extends RecordTransaction.Participant {
     private final RecordTransaction transaction;
     private PackedRecords records = new PackedRecords();
     private long defaultTimestampMs;

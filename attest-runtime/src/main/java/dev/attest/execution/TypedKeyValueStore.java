@@ -22,7 +22,7 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     @Override
     public final @Nullable V get(K key) {
         byte[] stored = entries.get(keys.encode(key));
-        return stored == null || !isLive(stored) ? null : values.decode(copyValue(stored));
+        return stored == null || !isLive(stored) ? null : values.decode(extractValue(stored));
     }
 
     @Override
@@ -59,9 +59,9 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
         return true;
     }
 
-    /** Returns the serialized value in a new array: user code that modifies it must not reach committed state. */
-    byte[] copyValue(byte[] stored) {
-        return stored.clone();
+    /** Returns the serialized value, which can be {@code stored} itself. */
+    byte[] extractValue(byte[] stored) {
+        return stored;
     }
 
     void writeValue(byte[] key, byte[] value) {
@@ -75,6 +75,6 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
         return Scans.streamRange(entries, from, to)
                 .filter(entry -> isLive(entry.getValue()))
                 .map(entry ->
-                        Map.entry(keys.decode(entry.getKey().clone()), values.decode(copyValue(entry.getValue()))));
+                        Map.entry(keys.decode(entry.getKey().clone()), values.decode(extractValue(entry.getValue().clone()))));
     }
 }

@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a key-value store. Returned arrays must not be modified. */
+/** Reads a key-value store. */
 public interface KeyValueReader {
+    /** Returns the value in an array that the caller owns, or null. */
     byte @Nullable [] get(byte[] key);
 
-    /** Returns the first {@code limit} entries with {@code from <= key < to} in unsigned byte order; null is unbounded. */
+    /** Returns the first {@code limit} entries with {@code from <= key < to} in unsigned byte order; null is unbounded. Their arrays must not be modified. */
     List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit);
 }

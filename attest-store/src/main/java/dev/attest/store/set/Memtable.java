@@ -134,7 +134,7 @@ final class Memtable {
         for (int offset = indexedLength;
                 count < hashes.length && offset < log.getLength();
                 offset = log.getNextOffset(offset)) {
-            hashes[count++] = log.computeHash(offset);
+            hashes[count++] = (long) EntryLog.getPrefix(log.getArray(), offset) << 33;
         }
         long sum = 0;
         for (int index = 0; index < count; index++) {
@@ -190,12 +190,14 @@ final class Memtable {
     }
 
     private static long getTag(long hash) {
-        return Math.max(1, (int) hash & 0xFF);
+        return Math.max(1, PairHasher.getPrefix(hash) >>> 23);
     }
 
-    /** Uses the low hash bits, because entries can arrive in the order of the high bits. */
+    /**
+     * The index uses only the prefix, which the log stores. It is scrambled, because entries can arrive in its order.
+     */
     private int getHomeGroup(long hash) {
-        return (int) (((hash & 0xFFFF_FFFFL) * tags.length) >>> 32);
+        return (int) (((PairHasher.getPrefix(hash) * 0x9E37_79B9L & 0xFFFF_FFFFL) * tags.length) >>> 32);
     }
 
     private int getNextGroup(int group) {
