@@ -7,7 +7,7 @@ import java.util.Arrays;
  * group of records is announced is evicted before its use (journal/hot-path.md). Changes no result.
  */
 final class KeyPrefetcher {
-    private static final int CHUNK_SIZE = 32;
+    private static final int CHUNK_SIZE = 128;
     /** Bounds the memory of hints that no lookup follows. */
     private static final int MAX_KEY_COUNT = 1024;
 

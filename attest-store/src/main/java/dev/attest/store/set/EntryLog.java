@@ -150,12 +150,13 @@ final class EntryLog {
         return hasher.hashPair(keys.getHash(getKeyCode(offset)), getShape(offset), array, offset + HEADER_BYTES);
     }
 
-    boolean isSamePair(int offset, int otherOffset) {
+    boolean isSamePair(int offset, EntryLog other, int otherOffset) {
         int shape = getShape(offset);
-        return shape == getShape(otherOffset)
-                && getKeyCode(offset) == getKeyCode(otherOffset)
+        int code = getKeyCode(offset);
+        return shape == other.getShape(otherOffset)
                 && Members.areEqual(
-                        Members.getLength(shape), array, offset + HEADER_BYTES, array, otherOffset + HEADER_BYTES);
+                        Members.getLength(shape), array, offset + HEADER_BYTES, other.array, otherOffset + HEADER_BYTES)
+                && other.keys.isKey(other.getKeyCode(otherOffset), keys.getArray(), keys.getOffset(code), keys.getLength(code));
     }
 
     boolean isPair(int offset, PairBatch pairs, int index) {

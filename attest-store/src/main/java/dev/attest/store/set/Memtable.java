@@ -1,8 +1,10 @@
 package dev.attest.store.set;
 
 /**
- * An {@link EntryLog} with a hash index of each pair's newest entry. It serves as an uncommitted layer and as committed
- * data that awaits a flush. The index catches up at the next lookup, so a standby or a rebuild never builds it.
+ * Committed entries that await a flush, the two uncommitted layers above them, and one hash index of each pair's newest
+ * entry. The index addresses the three logs as if they were concatenated. Applying the sealed layer's section appends the
+ * same entries to the committed log, so it changes no address. The index catches up at the next lookup, so a standby or
+ * a rebuild never builds it.
  *
  * <p>The index has groups of 8 slots, probed linearly. A group's 8 tags, each a nonzero hash byte or 0 for a free slot,
  * are one word, so the lookup of an absent pair is usually one load and no mispredicted branch.
@@ -11,6 +13,7 @@ final class Memtable {
     /** The number of independent loads that precede their use, so that their cache misses overlap. */
     private static final int CHUNK_SIZE = 128;
 
+    private static final int ABSENT = -1;
     private static final int GROUP_SIZE = 8;
     private static final int MAX_ENTRIES_PER_GROUP = 5;
     /** The index, with room to grow. */
@@ -21,9 +24,14 @@ final class Memtable {
 
     private final EntryLog log;
     private final int expectedEntryCount;
+    private EntryLog sealedLayer;
+    private EntryLog openLayer;
     private long[] tags = new long[0];
-    private int[] offsets = new int[0];
+    private int[] addresses = new int[0];
     private int indexedLength;
+
+    /** The highest address that has replaced an older entry of its pair in the index. */
+    private int shadowingAddress = ABSENT;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
     private long loadedSum;
@@ -35,47 +43,109 @@ final class Memtable {
     private Memtable(EntryLog log, int expectedEntryCount) {
         this.log = log;
         this.expectedEntryCount = expectedEntryCount;
+        sealedLayer = new EntryLog(log.getHasher());
+        openLayer = new EntryLog(log.getHasher());
     }
 
-    /** Returns an empty memtable that expects to hold as much as this one. */
+    /** Returns a memtable that expects to hold as much as this one, and moves the uncommitted layers there. */
     Memtable createSuccessor() {
-        return new Memtable(log.createSuccessor(), Capacities.predictSize(log.getEntryCount(), expectedEntryCount));
+        Memtable successor =
+                new Memtable(log.createSuccessor(), Capacities.predictSize(log.getEntryCount(), expectedEntryCount));
+        successor.sealedLayer = sealedLayer;
+        successor.openLayer = openLayer;
+        sealedLayer = new EntryLog(log.getHasher());
+        openLayer = new EntryLog(log.getHasher());
+        if (shadowingAddress >= log.getLength()) {
+            clearIndex();
+        }
+        return successor;
     }
 
+    /** Returns the committed entries. */
     EntryLog getLog() {
         return log;
     }
 
-    long getUsedBytes() {
-        return log.getUsedBytes() + (long) INDEX_BYTES_PER_ENTRY * log.getEntryCount();
+    long getCommittedBytes() {
+        return computeUsedBytes(log);
     }
 
+    long getOpenBytes() {
+        return computeUsedBytes(openLayer);
+    }
+
+    /** Adds to the open layer. */
     void addPair(PairBatch pairs, int index, long stamp) {
         byte[] key = pairs.getKey(index);
         long hash = pairs.getHashes()[index];
-        int keyCode = log.getKeys().findOrAddKey(pairs.getKeyHashes()[index], key, 0, key.length);
-        int offset = log.appendEntry(
+        int keyCode = openLayer.getKeys().findOrAddKey(pairs.getKeyHashes()[index], key, 0, key.length);
+        int address = getLength();
+        openLayer.appendEntry(
                 hash, stamp, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
-        if (indexedLength == offset && hasCapacity()) {
-            insertEntry(hash, offset);
-            indexedLength = log.getLength();
+        if (indexedLength == address && hasCapacity()) {
+            insertEntry(PairHasher.getPrefix(hash), address);
+            indexedLength = getLength();
         }
     }
 
-    /** Returns the newest stamp of a pair, or {@link SetState#NO_STAMP}. */
+    /** Makes the open layer the sealed one, and returns it. */
+    EntryLog sealLayer() {
+        sealedLayer = openLayer;
+        openLayer = openLayer.createSuccessor();
+        return sealedLayer;
+    }
+
+    /** Called after the sealed layer's section has extended the committed log from {@code previousLength}. */
+    void dropSealedLayer(int previousLength) {
+        if (log.getLength() - previousLength != sealedLayer.getLength()) {
+            throw new IllegalStateException("the applied section has %d bytes of entries, and its layer has %d"
+                    .formatted(log.getLength() - previousLength, sealedLayer.getLength()));
+        }
+        sealedLayer = new EntryLog(log.getHasher());
+    }
+
+    void discardOpenLayer() {
+        openLayer = new EntryLog(log.getHasher());
+        if (indexedLength > getLength()) {
+            clearIndex();
+        }
+    }
+
+    void discardLayers() {
+        sealedLayer = new EntryLog(log.getHasher());
+        discardOpenLayer();
+    }
+
+    /** Returns the newest stamp of a pair in any layer, or {@link SetState#NO_STAMP}. */
     long findStamp(PairBatch pairs, int index) {
-        return updateIndex() ? searchGroups(pairs, index) : SetState.NO_STAMP;
+        int address = updateIndex() ? findAddress(pairs, index) : ABSENT;
+        return address == ABSENT ? SetState.NO_STAMP : getStamp(address);
+    }
+
+    /** Returns the newest committed stamp of a pair, or {@link SetState#NO_STAMP}. */
+    long findCommittedStamp(PairBatch pairs, int index) {
+        int address = updateIndex() ? findAddress(pairs, index) : ABSENT;
+        if (address < log.getLength()) {
+            return address == ABSENT ? SetState.NO_STAMP : log.getStamp(address);
+        }
+        long stamp = SetState.NO_STAMP;
+        if (address <= shadowingAddress) {
+            for (int offset = 0; offset < log.getLength(); offset = log.getNextOffset(offset)) {
+                stamp = log.isPair(offset, pairs, index) ? Math.max(stamp, log.getStamp(offset)) : stamp;
+            }
+        }
+        return stamp;
     }
 
     /** Loads what looking up and adding the pairs from {@code from} up to {@code to} needs into the CPU cache. */
     void loadPairs(PairBatch pairs, int from, int to) {
         if (indexedLength > 0) {
-            long sum = log.getKeys().loadKeys(pairs.getKeyHashes(), from, to);
+            long sum = 0;
             for (int index = from; index < to; index++) {
-                int group = getHomeGroup(pairs.getHashes()[index]);
-                sum += tags[group] + offsets[group * GROUP_SIZE];
+                int group = getHomeGroup(PairHasher.getPrefix(pairs.getHashes()[index]));
+                sum += tags[group] + addresses[group * GROUP_SIZE];
             }
-            loadedSum = sum;
+            loadedSum = sum + openLayer.getKeys().loadKeys(pairs.getKeyHashes(), from, to);
         }
     }
 
@@ -88,29 +158,30 @@ final class Memtable {
             int end = Math.min(to, start + CHUNK_SIZE);
             loadGroups(pairs.getHashes(), start, end);
             for (int index = start; index < end; index++) {
-                pairs.raiseStamp(index, searchGroups(pairs, index));
+                pairs.raiseStamp(index, findStamp(pairs, index));
             }
         }
     }
 
-    private long searchGroups(PairBatch pairs, int index) {
-        long hash = pairs.getHashes()[index];
-        for (int group = getHomeGroup(hash); ; group = getNextGroup(group)) {
-            for (long matches = matchTags(group, getTag(hash)); matches != 0; matches &= matches - 1) {
-                int offset = offsets[getFirstSlot(group, matches)];
-                if (log.isPair(offset, pairs, index)) {
-                    return log.getStamp(offset);
+    private int findAddress(PairBatch pairs, int index) {
+        int prefix = PairHasher.getPrefix(pairs.getHashes()[index]);
+        for (int group = getHomeGroup(prefix); ; group = getNextGroup(group)) {
+            for (long matches = matchTags(group, getTag(prefix)); matches != 0; matches &= matches - 1) {
+                int address = addresses[getFirstSlot(group, matches)];
+                // Higher addresses are those of layers that have moved to the successor.
+                if (address < getLength() && getLayer(address).isPair(getOffset(address), pairs, index)) {
+                    return address;
                 }
             }
             if (matchTags(group, 0) != 0) {
-                return SetState.NO_STAMP;
+                return ABSENT;
             }
         }
     }
 
     /** Returns whether there is an entry. */
     private boolean updateIndex() {
-        if (indexedLength < log.getLength()) {
+        if (indexedLength < getLength()) {
             indexNewEntries();
         }
         return indexedLength > 0;
@@ -118,65 +189,113 @@ final class Memtable {
 
     private void indexNewEntries() {
         if (!hasCapacity()) {
-            int capacity = Capacities.chooseCapacity(log.getEntryCount(), expectedEntryCount + expectedEntryCount / 4);
+            int capacity = Capacities.chooseCapacity(getEntryCount(), expectedEntryCount + expectedEntryCount / 2);
+            clearIndex();
             tags = new long[capacity / MAX_ENTRIES_PER_GROUP + 1];
-            offsets = new int[tags.length * GROUP_SIZE];
-            indexedLength = 0;
+            addresses = new int[tags.length * GROUP_SIZE];
         }
-        long[] hashes = new long[Math.min(CHUNK_SIZE, (log.getLength() - indexedLength) / EntryLog.HEADER_BYTES)];
-        while (indexedLength < log.getLength()) {
-            indexChunk(hashes);
+        int[] prefixes = new int[Math.min(CHUNK_SIZE, (getLength() - indexedLength) / EntryLog.HEADER_BYTES)];
+        while (indexedLength < getLength()) {
+            indexChunk(prefixes);
         }
     }
 
-    private void indexChunk(long[] hashes) {
+    private void indexChunk(int[] prefixes) {
+        EntryLog layer = getLayer(indexedLength);
+        int layerStart = indexedLength - getOffset(indexedLength);
         int count = 0;
-        for (int offset = indexedLength;
-                count < hashes.length && offset < log.getLength();
-                offset = log.getNextOffset(offset)) {
-            hashes[count++] = (long) EntryLog.getPrefix(log.getArray(), offset) << 33;
+        for (int offset = indexedLength - layerStart;
+                count < prefixes.length && offset < layer.getLength();
+                offset = layer.getNextOffset(offset)) {
+            prefixes[count++] = EntryLog.getPrefix(layer.getArray(), offset);
         }
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            int group = getHomeGroup(hashes[index]);
-            sum += tags[group] + offsets[group * GROUP_SIZE];
+            int group = getHomeGroup(prefixes[index]);
+            sum += tags[group] + addresses[group * GROUP_SIZE];
         }
         loadedSum = sum;
         for (int index = 0; index < count; index++) {
-            insertEntry(hashes[index], indexedLength);
-            indexedLength = log.getNextOffset(indexedLength);
+            insertEntry(prefixes[index], indexedLength);
+            indexedLength = layerStart + layer.getNextOffset(indexedLength - layerStart);
         }
     }
 
     private void loadGroups(long[] hashes, int from, int to) {
         long sum = 0;
         for (int index = from; index < to; index++) {
-            sum += tags[getHomeGroup(hashes[index])];
+            sum += tags[getHomeGroup(PairHasher.getPrefix(hashes[index]))];
         }
         loadedSum = sum;
     }
 
-    private void insertEntry(long hash, int offset) {
-        long tag = getTag(hash);
-        for (int group = getHomeGroup(hash); ; group = getNextGroup(group)) {
+    private void insertEntry(int prefix, int address) {
+        long tag = getTag(prefix);
+        for (int group = getHomeGroup(prefix); ; group = getNextGroup(group)) {
             for (long matches = matchTags(group, tag); matches != 0; matches &= matches - 1) {
-                int slot = getFirstSlot(group, matches);
-                if (log.isSamePair(offset, offsets[slot])) {
-                    offsets[slot] = log.getStamp(offset) > log.getStamp(offsets[slot]) ? offset : offsets[slot];
+                if (mergeEntry(getFirstSlot(group, matches), address)) {
                     return;
                 }
             }
             long freeSlots = matchTags(group, 0);
             if (freeSlots != 0) {
                 tags[group] |= tag << (Long.numberOfTrailingZeros(freeSlots) - 7);
-                offsets[getFirstSlot(group, freeSlots)] = offset;
+                addresses[getFirstSlot(group, freeSlots)] = address;
                 return;
             }
         }
     }
 
+    /** Returns whether {@code slot} has the pair of the entry at {@code address}; it then keeps the newer entry. */
+    private boolean mergeEntry(int slot, int address) {
+        int other = addresses[slot];
+        if (!getLayer(address).isSamePair(getOffset(address), getLayer(other), getOffset(other))) {
+            return false;
+        }
+        if (getStamp(address) > getStamp(other)) {
+            addresses[slot] = address;
+            shadowingAddress = address;
+        }
+        return true;
+    }
+
+    private void clearIndex() {
+        tags = new long[0];
+        addresses = new int[0];
+        indexedLength = 0;
+        shadowingAddress = ABSENT;
+    }
+
+    private int getLength() {
+        return log.getLength() + sealedLayer.getLength() + openLayer.getLength();
+    }
+
+    private int getEntryCount() {
+        return log.getEntryCount() + sealedLayer.getEntryCount() + openLayer.getEntryCount();
+    }
+
+    private EntryLog getLayer(int address) {
+        return address < log.getLength()
+                ? log
+                : address - log.getLength() < sealedLayer.getLength() ? sealedLayer : openLayer;
+    }
+
+    /** Returns the offset of an entry in its layer. */
+    private int getOffset(int address) {
+        int offset = address - log.getLength();
+        return offset < 0 ? address : offset < sealedLayer.getLength() ? offset : offset - sealedLayer.getLength();
+    }
+
+    private long getStamp(int address) {
+        return getLayer(address).getStamp(getOffset(address));
+    }
+
     private boolean hasCapacity() {
-        return log.getEntryCount() <= MAX_ENTRIES_PER_GROUP * tags.length;
+        return getEntryCount() <= MAX_ENTRIES_PER_GROUP * tags.length;
+    }
+
+    private static long computeUsedBytes(EntryLog layer) {
+        return layer.getUsedBytes() + (long) INDEX_BYTES_PER_ENTRY * layer.getEntryCount();
     }
 
     /** Returns the highest bit of each byte of the group's tags that equals {@code tag}. */
@@ -189,15 +308,15 @@ final class Memtable {
         return group * GROUP_SIZE + (Long.numberOfTrailingZeros(matches) >>> 3);
     }
 
-    private static long getTag(long hash) {
-        return Math.max(1, PairHasher.getPrefix(hash) >>> 23);
+    private static long getTag(int prefix) {
+        return Math.max(1, prefix >>> 23);
     }
 
     /**
      * The index uses only the prefix, which the log stores. It is scrambled, because entries can arrive in its order.
      */
-    private int getHomeGroup(long hash) {
-        return (int) (((PairHasher.getPrefix(hash) * 0x9E37_79B9L & 0xFFFF_FFFFL) * tags.length) >>> 32);
+    private int getHomeGroup(int prefix) {
+        return (int) (((prefix * 0x9E37_79B9L & 0xFFFF_FFFFL) * tags.length) >>> 32);
     }
 
     private int getNextGroup(int group) {

@@ -4,40 +4,38 @@ import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The uncommitted layers of a windowed set, and the batch of announced lookups. */
+/** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
 final class SetBuffer implements WindowedSetBuffer {
     /** Bounds the memory of hints that no lookup follows. */
     private static final int MAX_BATCH_SIZE = 1 << 16;
-    /** Bounds the memory of one probe, and the work that a commit in the middle of a batch discards. */
+    /** Bounds the memory of one probe, and the work that a flush in the middle of a batch discards. */
     private static final int MAX_PROBE_SIZE = 4096;
 
-    private static final int LOAD_CHUNK_SIZE = 32;
+    private static final int LOAD_CHUNK_SIZE = 128;
 
     private final SetTable table;
-    private final PairHasher hasher;
     private final long windowSeconds;
     private final PairBatch unannounced;
-    private Memtable openLayer;
-    private @Nullable Memtable sealedLayer;
+    private Memtable memtable;
     /** The state after the sealed layer, or else the committed state. */
     private SetState state;
 
     private final PairBatch announced;
     /** The index after the last announced pair that was looked up. */
     private int cursor;
-    /** Up to this index, announced pairs have their newest stamp below the open layer. */
+    /** Up to this index, announced pairs have their newest stamp below the memtable. */
     private int probedCount;
 
     private boolean hasLookups;
+    private boolean isDropped;
 
-    SetBuffer(SetTable table, PairHasher hasher, SetState state, long windowSeconds) {
+    SetBuffer(SetTable table, Memtable memtable, PairHasher hasher, SetState state, long windowSeconds) {
         this.table = table;
-        this.hasher = hasher;
         this.state = state;
         this.windowSeconds = windowSeconds;
         unannounced = new PairBatch(hasher);
         announced = new PairBatch(hasher);
-        openLayer = new Memtable(hasher);
+        this.memtable = memtable;
     }
 
     @Override
@@ -52,71 +50,67 @@ final class SetBuffer implements WindowedSetBuffer {
 
     @Override
     public boolean contains(byte[] key, byte[] member, long streamTimeSeconds) {
+        requireOpen();
         hasLookups = true;
         PairBatch pairs = announced;
         int index = findAnnouncedPair(key, member);
         if (index < 0) {
             pairs = unannounced;
             index = 0;
-            probePairs(unannounced, 0, 1);
+            table.findFrozenStamps(unannounced, 0, 1);
         } else {
             cursor = index + 1;
             if (index >= probedCount) {
                 probedCount = Math.min(announced.getSize(), index + MAX_PROBE_SIZE);
-                probePairs(announced, index, probedCount);
+                table.findFrozenStamps(announced, index, probedCount);
             }
             if (index % LOAD_CHUNK_SIZE == 0) {
-                openLayer.loadPairs(announced, index, Math.min(announced.getSize(), index + LOAD_CHUNK_SIZE));
+                memtable.loadPairs(announced, index, Math.min(announced.getSize(), index + LOAD_CHUNK_SIZE));
             }
         }
         long minStamp = state.getMinLiveStamp(streamTimeSeconds, windowSeconds);
-        return pairs.getStamp(index) >= minStamp || openLayer.findStamp(pairs, index) >= minStamp;
+        return pairs.getStamp(index) >= minStamp || memtable.findStamp(pairs, index) >= minStamp;
     }
 
     @Override
     public void add(byte[] key, byte[] member, long stampSeconds) {
+        requireOpen();
         if (stampSeconds < 0 || stampSeconds > SetState.MAX_STAMP) {
             throw new IllegalArgumentException(
                     "stampSeconds must be from 0 to " + SetState.MAX_STAMP + ", not " + stampSeconds);
         }
         if (cursor > 0 && announced.isPair(cursor - 1, key, member)) {
-            openLayer.addPair(announced, cursor - 1, stampSeconds);
+            memtable.addPair(announced, cursor - 1, stampSeconds);
         } else {
             loadUnannouncedPair(key, member);
-            openLayer.addPair(unannounced, 0, stampSeconds);
+            memtable.addPair(unannounced, 0, stampSeconds);
         }
     }
 
-    long getOpenBytes() {
-        return openLayer.getUsedBytes();
+    /** Makes later reads and writes throw. */
+    void drop() {
+        isDropped = true;
     }
 
-    void discardOpenLayer() {
-        openLayer = new Memtable(hasher);
+    void setMemtable(Memtable successor) {
+        memtable = successor;
+        // The stamps of the batch lack the entries of the previous memtable.
+        probedCount = 0;
     }
 
     /** Writes the section of the open layer and returns the state after it. */
     SetState sealLayer(long streamTimeMs, ByteWriter section) {
-        EntryLog entries = openLayer.getLog();
+        EntryLog entries = memtable.sealLayer();
         state = new SetState(
                 state.inserted().plus(entries.getTally()),
                 state.getMinLiveStamp(streamTimeMs / 1000, windowSeconds),
                 windowSeconds);
         SectionCodec.writeSection(state, entries, section);
-        sealedLayer = openLayer;
-        openLayer = openLayer.createSuccessor();
-        // The stamps of the batch lack the entries that just left the open layer.
-        probedCount = 0;
         if (cursor == announced.getSize()) {
             announced.releaseArrays();
             startBatch();
         }
         return state;
-    }
-
-    /** Called after the sealed layer's section was applied to the table. */
-    void dropSealedLayer() {
-        sealedLayer = null;
     }
 
     /** Returns the index of the pair in the rest of the batch, or else -1 with the pair in {@link #unannounced}. */
@@ -142,10 +136,9 @@ final class SetBuffer implements WindowedSetBuffer {
         }
     }
 
-    private void probePairs(PairBatch pairs, int from, int to) {
-        table.findStamps(pairs, from, to);
-        if (sealedLayer != null) {
-            sealedLayer.findStamps(pairs, from, to);
+    private void requireOpen() {
+        if (isDropped) {
+            throw new IllegalStateException("the write buffer was dropped");
         }
     }
 

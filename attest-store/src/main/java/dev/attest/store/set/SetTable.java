@@ -77,6 +77,7 @@ final class SetTable implements WindowedSetTable {
         }
         EntryLog log = memtable.getLog();
         Tally before = log.getTally();
+        int previousLength = log.getLength();
         long maxStamp = SectionCodec.readEntries(section, next, log);
         Tally added = log.getTally().minus(before);
         if (hasState) {
@@ -88,7 +89,7 @@ final class SetTable implements WindowedSetTable {
         state = next;
         liveCommits.addCommit(commit, maxStamp, next);
         if (isSealedLayer) {
-            getBuffer().dropSealedLayer();
+            memtable.dropSealedLayer(previousLength);
         }
     }
 
@@ -99,12 +100,17 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public void openBuffer(StoreDefinition definition) {
-        buffer = new SetBuffer(this, hasher, state, definition.windowSeconds());
+        dropBuffer();
+        buffer = new SetBuffer(this, memtable, hasher, state, definition.windowSeconds());
     }
 
     @Override
     public void dropBuffer() {
-        buffer = null;
+        if (buffer != null) {
+            buffer.drop();
+            buffer = null;
+            memtable.discardLayers();
+        }
     }
 
     @Override
@@ -114,12 +120,12 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public long getOpenBytes() {
-        return getBuffer().getOpenBytes();
+        return memtable.getOpenBytes();
     }
 
     @Override
     public void discardOpenLayer() {
-        getBuffer().discardOpenLayer();
+        memtable.discardOpenLayer();
     }
 
     @Override
@@ -133,16 +139,16 @@ final class SetTable implements WindowedSetTable {
         return (key, member, streamTimeSeconds) -> {
             PairBatch pair = new PairBatch(hasher);
             pair.addPair(key, member);
-            findStamps(pair, 0, 1);
+            findFrozenStamps(pair, 0, 1);
+            pair.raiseStamp(0, memtable.findCommittedStamp(pair, 0));
             return pair.getStamp(0) >= state.getMinLiveStamp(streamTimeSeconds, state.windowSeconds());
         };
     }
 
-    /** Sets the stamps of the pairs from index {@code from} up to {@code to} to their newest committed ones. */
-    void findStamps(PairBatch pairs, int from, int to) {
+    /** Sets the stamps of the pairs from index {@code from} up to {@code to} to their newest ones below the memtable. */
+    void findFrozenStamps(PairBatch pairs, int from, int to) {
         pairs.resetStamps(from, to);
         runs.findStamps(pairs, from, to, fileSystem);
-        memtable.findStamps(pairs, from, to);
         if (frozenMemtable != null) {
             frozenMemtable.findStamps(pairs, from, to);
         }
@@ -150,7 +156,7 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public long getMemtableBytes() {
-        return memtable.getUsedBytes();
+        return memtable.getCommittedBytes();
     }
 
     @Override
@@ -162,6 +168,9 @@ final class SetTable implements WindowedSetTable {
         skipped = Tally.ZERO;
         frozenMemtable = memtable;
         memtable = memtable.createSuccessor();
+        if (buffer != null) {
+            buffer.setMemtable(memtable);
+        }
         long expiryFloor = state.expiryFloor();
         return new RunJob(
                 log.getLength(),
