@@ -68,7 +68,9 @@ final class PlainPaymentScanner {
             }
             index = skipWhitespace(json, end);
         }
-        boolean isClosed = index < valueEnd && json[index] == '}' && (index + 1 == valueEnd || skipWhitespace(json, index + 1) >= valueEnd);
+        boolean isClosed = index < valueEnd
+                && json[index] == '}'
+                && (index + 1 == valueEnd || skipWhitespace(json, index + 1) >= valueEnd);
         return isClosed && id != null && hasAmount && currency != null
                 ? new ParsedValue.Payment(id, id, amountMinor, currency)
                 : null;

@@ -1,6 +1,5 @@
 package dev.attest.payments;
 
-import com.fasterxml.jackson.core.io.NumberOutput;
 import java.nio.charset.StandardCharsets;
 
 /** Encodes the results of one partition as JSON. A result is valid until the next call. */

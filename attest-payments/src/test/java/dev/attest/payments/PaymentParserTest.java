@@ -3,7 +3,9 @@ package dev.attest.payments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,17 @@ class PaymentParserTest {
     }
 
     @Test
+    void bytesOutsideTheSliceHaveNoEffect() {
+        byte[] array = (" " + PLAIN + "  x").getBytes(UTF_8);
+        for (int start = 0; start < 3; start++) {
+            for (int end = start; end <= array.length; end++) {
+                assertThat(describe(PaymentParser.parseValue(array, start, end)))
+                        .isEqualTo(describe(PaymentParser.parseWithJackson(Arrays.copyOfRange(array, start, end))));
+            }
+        }
+    }
+
+    @Test
     void limitsAreInclusive() {
         assertThat(parse(PLAIN.replace("p-1", "é".repeat(128)))).endsWith("EUR");
         assertThat(parse(PLAIN.replace("p-1", "é".repeat(128) + "x"))).startsWith("payment_id must");
@@ -68,10 +81,10 @@ class PaymentParserTest {
 
     @Test
     void onlyUtf8IsAccepted() {
-        assertThat(describe(PaymentParser.parseValue(PLAIN.getBytes(StandardCharsets.UTF_16LE))))
+        assertThat(describe(parseSlice(PLAIN.getBytes(StandardCharsets.UTF_16LE))))
                 .contains("not valid");
         byte[] overlong = PLAIN.replace("p-", "\u00c1\u00b0").getBytes(StandardCharsets.ISO_8859_1);
-        assertThat(describe(PaymentParser.parseValue(overlong))).isEqualTo("value is not valid UTF-8");
+        assertThat(describe(parseSlice(overlong))).isEqualTo("value is not valid UTF-8");
     }
 
     @Test
@@ -99,7 +112,7 @@ class PaymentParserTest {
                 text.replace(index, end, replacement);
             }
             byte[] value = text.toString().getBytes(StandardCharsets.ISO_8859_1);
-            ParsedValue scanned = PlainPaymentScanner.scanValue(value);
+            ParsedValue scanned = PlainPaymentScanner.scanValue(value, 0, value.length);
             if (scanned != null) {
                 scannedCount++;
                 assertThat(describe(scanned)).as("%s", text).isEqualTo(describe(PaymentParser.parseWithJackson(value)));
@@ -113,7 +126,18 @@ class PaymentParserTest {
     }
 
     private static String parse(String json) {
-        return describe(PaymentParser.parseValue(json.getBytes(UTF_8)));
+        return describe(parseSlice(json.getBytes(UTF_8)));
+    }
+
+    /** Parses {@code value} between two valid payments. */
+    private static ParsedValue parseSlice(byte[] value) {
+        byte[] neighbor = PLAIN.getBytes(UTF_8);
+        byte[] array = ByteBuffer.allocate(value.length + 2 * neighbor.length)
+                .put(neighbor)
+                .put(value)
+                .put(neighbor)
+                .array();
+        return PaymentParser.parseValue(array, neighbor.length, neighbor.length + value.length);
     }
 
     private static String describe(ParsedValue value) {

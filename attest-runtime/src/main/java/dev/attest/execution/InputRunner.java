@@ -1,10 +1,10 @@
 package dev.attest.execution;
-import dev.attest.api.SliceDeserializer;
 
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Processor;
+import dev.attest.api.SliceDeserializer;
 import dev.attest.log.FetchedRecords;
 import dev.attest.program.ProcessingException;
 import java.util.ArrayDeque;

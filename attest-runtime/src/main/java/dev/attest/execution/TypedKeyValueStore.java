@@ -74,7 +74,8 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
         }
         return Scans.streamRange(entries, from, to)
                 .filter(entry -> isLive(entry.getValue()))
-                .map(entry ->
-                        Map.entry(keys.decode(entry.getKey().clone()), values.decode(extractValue(entry.getValue().clone()))));
+                .map(entry -> Map.entry(
+                        keys.decode(entry.getKey().clone()),
+                        values.decode(extractValue(entry.getValue().clone()))));
     }
 }

@@ -156,7 +156,8 @@ final class EntryLog {
         return shape == other.getShape(otherOffset)
                 && Members.areEqual(
                         Members.getLength(shape), array, offset + HEADER_BYTES, other.array, otherOffset + HEADER_BYTES)
-                && other.keys.isKey(other.getKeyCode(otherOffset), keys.getArray(), keys.getOffset(code), keys.getLength(code));
+                && other.keys.isKey(
+                        other.getKeyCode(otherOffset), keys.getArray(), keys.getOffset(code), keys.getLength(code));
     }
 
     boolean isPair(int offset, PairBatch pairs, int index) {

@@ -2,7 +2,6 @@ package dev.attest.store.set;
 
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.io.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
 final class SetBuffer implements WindowedSetBuffer {

@@ -15,7 +15,6 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one partition's records of a transaction at a time. With LZ4 it compresses each block as it fills, so the
@@ -123,10 +122,11 @@ final class BatchEncoder {
             }
             compressionBuffer = reserveBytes(compressionBuffer, Lz4FrameEncoder.computeMaxBytes(buffer.position()));
             if (compressedCount > 0) {
-                compressor.appendRecords(buffer.array(), HEADER_BYTES, buffer.position(), addedCount, compressionBuffer);
+                compressor.appendRecords(
+                        buffer.array(), HEADER_BYTES, buffer.position(), addedCount, compressionBuffer);
             } else {
-                ByteBuffer result =
-                        compressor.compressRecords(buffer.array(), HEADER_BYTES, buffer.position(), addedCount, compressionBuffer);
+                ByteBuffer result = compressor.compressRecords(
+                        buffer.array(), HEADER_BYTES, buffer.position(), addedCount, compressionBuffer);
                 if (result == null) {
                     return false;
                 }

@@ -43,7 +43,8 @@ final class Lz4FrameEncoder {
     /** Adds records to the frame that ends at the position of {@code target}. */
     void extendFrame(byte[] source, int start, int end, int recordCount, ByteBuffer target) {
         int recordBytes = Math.max(1, (end - start) / recordCount);
-        ByteBuffer frame = target.duplicate().order(ByteOrder.LITTLE_ENDIAN).position(target.position() - Integer.BYTES);
+        ByteBuffer frame =
+                target.duplicate().order(ByteOrder.LITTLE_ENDIAN).position(target.position() - Integer.BYTES);
         for (int blockStart = start; blockStart < end; blockStart += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, end - blockStart);
             int output = frame.position() + Integer.BYTES;

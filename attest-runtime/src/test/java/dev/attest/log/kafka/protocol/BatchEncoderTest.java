@@ -15,6 +15,7 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,11 +31,37 @@ class BatchEncoderTest {
     @ValueSource(strings = {"none", "lz4", "zstd", "gzip", "snappy"})
     void batchesDecodeToTheSameRecords(String codec) {
         BatchEncoder encoder = new BatchEncoder(Compression.of(codec).build());
-        checkPartition(encoder, codec);
-        checkPartition(encoder, codec);
+        for (int run = 0; run < 2; run++) {
+            assertThat(checkPartition(encoder, MAX_BATCH_BYTES))
+                    .as("incompressible batches stay uncompressed")
+                    .contains(codec, "none");
+        }
     }
 
-    private void checkPartition(BatchEncoder encoder, String codec) {
+    @ParameterizedTest
+    @ValueSource(ints = {65_600, 70_000, 140_000, 512 << 10})
+    void batchesOfSeveralLz4BlocksDecodeToTheSameRecords(int maxBatchBytes) {
+        BatchEncoder encoder = new BatchEncoder(Compression.lz4().build());
+        assertThat(checkPartition(encoder, maxBatchBytes)).contains("lz4");
+    }
+
+    @Test
+    void theSizeLimitAppliesAfterLz4Compression() {
+        PackedRecords packed = new PackedRecords();
+        for (int sequence = 0; sequence < 1_000; sequence++) {
+            packed.addRecord(PARTITION.topic(), PARTITION.partition(), 0, null, new byte[1_000], new Header[0]);
+        }
+        assertThat(new BatchEncoder(Compression.lz4().build())
+                        .encodeBatches(
+                                packed.groupByPartition().get(PARTITION),
+                                new ProducerEpoch(7, (short) 3),
+                                100_000,
+                                NOW_MS))
+                .hasSize(1);
+    }
+
+    /** Returns the codecs of the batches. */
+    private Set<String> checkPartition(BatchEncoder encoder, int maxBatchBytes) {
         PackedRecords packed = new PackedRecords();
         List<SimpleRecord> expected = new ArrayList<>();
         for (int sequence = 0; sequence < 1_000; sequence++) {
@@ -50,7 +77,7 @@ class BatchEncoderTest {
         List<SimpleRecord> decoded = new ArrayList<>();
         Set<String> codecs = new HashSet<>();
         for (BatchEncoder.Batch encoded : encoder.encodeBatches(
-                packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), MAX_BATCH_BYTES, NOW_MS)) {
+                packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), maxBatchBytes, NOW_MS)) {
             assertThat(encoded.records().batches()).hasSize(1);
             RecordBatch batch = encoded.records().batches().iterator().next();
             batch.ensureValid();
@@ -69,12 +96,12 @@ class BatchEncoderTest {
                             .orElseThrow());
             assertThat(List.of(batch.producerId(), batch.producerEpoch(), batch.isTransactional()))
                     .isEqualTo(List.of(7L, (short) 3, true));
-            assertThat(batch.sizeInBytes() <= MAX_BATCH_BYTES || batch.countOrNull() == 1)
+            assertThat(batch.sizeInBytes() <= maxBatchBytes || batch.countOrNull() == 1)
                     .isTrue();
             codecs.add(batch.compressionType().name);
         }
         assertThat(decoded).isEqualTo(expected);
-        assertThat(codecs).as("incompressible batches stay uncompressed").contains(codec, "none");
+        return codecs;
     }
 
     /** Returns null, zeros or random bytes. */
