@@ -23,7 +23,7 @@ final class Decimals {
     static int computeLength(long value) {
         // Both the magnitude and the last power are unsigned. 1233 / 4096 approximates log10(2).
         long magnitude = Math.abs(value) | 1;
-        int exponent = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 >>> 12;
+        int exponent = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
         return exponent + (int) ((POWERS_OF_TEN[exponent] - 1 - magnitude) >>> 63) + (int) (value >>> 63);
     }
 
@@ -44,9 +44,9 @@ final class Decimals {
     /** Splits {@code value} into 2, 4 and then 8 lanes. Each multiplication and shift divides all lanes at once. */
     private static long formatWord(long value) {
         long quads = value / 10_000 | (value % 10_000) << 32;
-        long hundreds = (quads * 5243 >>> 19) & 0x7F_0000_007FL;
+        long hundreds = ((quads * 5243) >>> 19) & 0x7F_0000_007FL;
         long pairs = hundreds | (quads - 100 * hundreds) << 16;
-        long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
         return tens | (pairs - 10 * tens) << 8 | 0x3030_3030_3030_3030L;
     }
 }

@@ -10,20 +10,20 @@ import java.util.BitSet;
  * (journal/backlog.md). Tasks without a backlog still run in every step.
  */
 final class BacklogQueue {
-    static final int QUANTUM_SLICE_COUNT = 64;
+    static final int STEPS_PER_QUANTUM = 8;
 
     /** Bounds the wait of the other tasks and of the committer. */
     static final int MAX_SLICES_PER_STEP = 8;
 
     private final ArrayDeque<Integer> partitions = new ArrayDeque<>();
     private final BitSet queued = new BitSet();
-    private int usedSliceCount;
+    private int headStepCount;
     private boolean hasHeadProcessed;
 
     void startStep() {
-        if (!partitions.isEmpty() && (!hasHeadProcessed || usedSliceCount >= QUANTUM_SLICE_COUNT)) {
+        if (!partitions.isEmpty() && (!hasHeadProcessed || ++headStepCount == STEPS_PER_QUANTUM)) {
             queued.clear(partitions.removeFirst());
-            usedSliceCount = 0;
+            headStepCount = 0;
         }
         hasHeadProcessed = false;
     }
@@ -45,9 +45,7 @@ final class BacklogQueue {
         if (isWaiting(partition)) {
             return 0;
         }
-        int sliceCount = Math.min(MAX_SLICES_PER_STEP, 2 * partitions.size());
-        usedSliceCount += sliceCount;
         hasHeadProcessed = true;
-        return sliceCount - 1;
+        return Math.min(MAX_SLICES_PER_STEP, 2 * partitions.size()) - 1;
     }
 }

@@ -19,7 +19,7 @@ class BacklogQueueTest {
         int[] stepCounts = new int[4];
         int switchCount = 0;
         int previous = 0;
-        int stepsPerQuantum = BacklogQueue.QUANTUM_SLICE_COUNT / BacklogQueue.MAX_SLICES_PER_STEP;
+        int stepsPerQuantum = BacklogQueue.STEPS_PER_QUANTUM;
         for (int step = 0; step < 40 * stepsPerQuantum; step++) {
             assertThat(runStep(BACKLOG, BACKLOG, BACKLOG, BACKLOG, BACKLOG - 1)).contains(4);
             for (int partition = 0; partition < stepCounts.length; partition++) {
@@ -31,7 +31,7 @@ class BacklogQueueTest {
             }
         }
         assertThat(stepCounts).containsOnly(10 * stepsPerQuantum);
-        assertThat(switchCount).isEqualTo(39);
+        assertThat(switchCount).isEqualTo(40);
     }
 
     @Test
