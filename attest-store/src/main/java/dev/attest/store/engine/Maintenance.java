@@ -48,6 +48,7 @@ final class Maintenance {
     private boolean isVerificationAwaited;
     private boolean isIdle;
     private long checkedMs;
+    private boolean isRebuildingOwner;
 
     Maintenance(
             SharedResources shared,
@@ -88,7 +89,15 @@ final class Maintenance {
                 .addAndGet((newRole == CopyRole.RECOVERING ? 1 : 0) - (role == CopyRole.RECOVERING ? 1 : 0));
         role = newRole;
         isIdle = false;
+        updateRebuildingOwnerCount();
         state.setMemoryPriority(role.isOwner() ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
+    }
+
+    private void updateRebuildingOwnerCount() {
+        if (isRebuildingOwner != (role.isOwner() && !state.isComplete())) {
+            isRebuildingOwner = !isRebuildingOwner;
+            shared.rebuildingOwnerCount().addAndGet(isRebuildingOwner ? 1 : -1);
+        }
     }
 
     /** A verification runs as a merge. If the task waits for it, it must not wait for recovering tasks. */
@@ -109,6 +118,7 @@ final class Maintenance {
     private void advanceJobs(long nowMs) {
         shared.merges().advanceTime(nowMs);
         shared.scrubs().advanceTime(nowMs);
+        updateRebuildingOwnerCount();
         installJobs();
         if (policy.isDue(nowMs, state.isComplete()) && flush == null) {
             startFlush();
@@ -185,7 +195,9 @@ final class Maintenance {
         if (flushed == null) {
             return;
         }
-        boolean isComplete = flushed.range().isComplete();
+        // While input waits for the rebuild of any task, all tasks merge as little as that one does.
+        boolean isComplete = flushed.range().isComplete()
+                && (isVerificationAwaited || shared.rebuildingOwnerCount().get() == 0);
         for (int count = flushed.stores().size(); count > 0; count--) {
             nextMergeIndex = (nextMergeIndex + 1) % flushed.stores().size();
             TableJob tableJob = flushed.stores().get(nextMergeIndex).table().prepareMerge(isComplete);

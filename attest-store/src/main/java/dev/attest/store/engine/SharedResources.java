@@ -14,7 +14,8 @@ record SharedResources(
         JobQueue merges,
         JobQueue scrubs,
         JobQueue standbyLoads,
-        AtomicInteger recoveringCount) {
+        AtomicInteger recoveringCount,
+        AtomicInteger rebuildingOwnerCount) {
     /** Merges and scrubbing wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
     private static final int START_DELAY_DIVISOR = 6;
 
@@ -28,6 +29,7 @@ record SharedResources(
                 new JobQueue(executor, options.maxConcurrentMerges(), options.backgroundBytesPerSecond(), startDelayMs),
                 new JobQueue(executor, 1, options.scrubBytesPerSecond(), startDelayMs),
                 new JobQueue(executor, 1, options.backgroundBytesPerSecond(), 0),
+                new AtomicInteger(),
                 new AtomicInteger());
     }
 }

@@ -33,6 +33,8 @@ final class RunSet {
     /** Whether no expiry or merge was due, and neither the runs nor the flushed commit has changed since. */
     private boolean isIdle;
 
+    private boolean wasComplete;
+
     RunSet(MemoryAccount memory) {
         this.memory = memory;
     }
@@ -115,6 +117,8 @@ final class RunSet {
     /** Returns the expiry that is due, or else the merge, or null. */
     @Nullable
     TableJob prepareMerge(SetState flushed, MergePolicy policy, PairHasher hasher, boolean isComplete) {
+        isIdle &= isComplete == wasComplete;
+        wasComplete = isComplete;
         if (isIdle) {
             return null;
         }

@@ -71,7 +71,7 @@ public interface Table {
      * Returns the merge or expiry that is due, or null. It must preserve the state at the flushed commit, so
      * it expires by that commit's floor. Called about every 100 ms, subject to the rate limit.
      *
-     * @param isComplete whether the flushed commit is complete; false during a rebuild
+     * @param isComplete true only if the flushed commit is complete; false while this copy or any owner's is rebuilt
      */
     @Nullable
     TableJob prepareMerge(boolean isComplete);

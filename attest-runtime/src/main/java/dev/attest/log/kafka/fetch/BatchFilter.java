@@ -21,6 +21,7 @@ import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * The {@code read_committed} rule. A broker returns all batches below the last stable offset, and names each aborted
@@ -34,13 +35,13 @@ final class BatchFilter {
     private final PriorityQueue<AbortedTransaction> laterAborts =
             new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
     private final Set<Long> abortingProducers = new HashSet<>();
-    private ByteBuffer output = ByteBuffer.allocate(0);
 
     /**
      * Passes the committed batches of one partition's response to {@code target}. An incomplete last batch is ignored.
      *
      * @throws RuntimeException if a batch is corrupt, after passing on those before it
      */
+    @SuppressWarnings("ByteBufferBackingArray") // Responses are on the heap.
     void filterBatches(
             MemoryRecords records,
             List<AbortedTransaction> aborts,
@@ -49,44 +50,92 @@ final class BatchFilter {
         laterAborts.clear();
         laterAborts.addAll(aborts);
         abortingProducers.clear();
-        output.clear();
-        long startOffset = fetchOffset;
-        long nextOffset = fetchOffset;
-        int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
-        try {
-            Iterator<MutableRecordBatch> batches = records.batchIterator();
-            if (!batches.hasNext() && records.sizeInBytes() > 0) {
+        ByteBuffer buffer = records.buffer();
+        BatchView batch = new BatchView(
+                buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.arrayOffset() + buffer.limit());
+        if (!batch.advance()) {
+            if (buffer.hasRemaining()) {
                 throw new CorruptRecordException("the response for offset " + fetchOffset + " has no complete batch");
             }
-            while (batches.hasNext()) {
-                MutableRecordBatch batch = batches.next();
-                batch.ensureValid();
-                boolean isVisible = !isAborted(batch) && !batch.isControlBatch();
-                if (batch.nextOffset() <= nextOffset) {
-                    continue;
-                }
-                if (isVisible) {
-                    if (output.position() > 0 && output.position() + batch.sizeInBytes() > TARGET_BYTES) {
-                        target.accept(takeOutput(startOffset, new InputPosition(nextOffset, leaderEpoch)));
-                        startOffset = nextOffset;
-                    }
-                    appendBatch(batch.magic() < RecordBatch.MAGIC_VALUE_V2 ? convertLegacyBatch(batch) : batch);
-                }
-                // A compacted batch keeps its last offset, so this also passes the removed records.
-                nextOffset = batch.nextOffset();
-                leaderEpoch = batch.partitionLeaderEpoch();
-            }
+            return;
+        }
+        Splitter splitter = new Splitter(batch, fetchOffset, target);
+        try {
+            do {
+                splitter.addBatch();
+            } while (batch.advance());
         } finally {
-            if (nextOffset > startOffset) {
-                target.accept(takeOutput(startOffset, new InputPosition(nextOffset, leaderEpoch)));
-            }
-            if (output.capacity() > 2 * TARGET_BYTES) {
-                output = ByteBuffer.allocate(0);
-            }
+            splitter.emitPiece();
         }
     }
 
-    /** Must see every batch, in order. */
+    /** Copies ranges of a response that have no aborted batch. */
+    private final class Splitter {
+        private final BatchView batch;
+        private final Consumer<CommittedBatches> target;
+        private long startOffset;
+        private long nextOffset;
+        private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+        private int pieceStart;
+        private int pieceEnd;
+
+        Splitter(BatchView batch, long fetchOffset, Consumer<CommittedBatches> target) {
+            this.batch = batch;
+            this.target = target;
+            startOffset = fetchOffset;
+            nextOffset = fetchOffset;
+        }
+
+        void addBatch() {
+            if (!batch.hasCurrentFormat()) {
+                addLegacyBatch(batch.toRecordBatch());
+                return;
+            }
+            batch.verifyChecksum();
+            boolean isAborted =
+                    !(laterAborts.isEmpty() && abortingProducers.isEmpty()) && isAborted(batch.toRecordBatch());
+            long offsetAfterBatch = batch.getNextOffset();
+            boolean isDropped = isAborted || offsetAfterBatch <= nextOffset;
+            boolean isVisible = !isDropped && !batch.isControlBatch();
+            if (pieceEnd > pieceStart && (isDropped || (isVisible && batch.getEnd() - pieceStart > TARGET_BYTES))) {
+                emitPiece();
+            }
+            if (isVisible) {
+                pieceStart = pieceEnd > pieceStart ? pieceStart : batch.getStart();
+                pieceEnd = batch.getEnd();
+            }
+            if (offsetAfterBatch > nextOffset) {
+                nextOffset = offsetAfterBatch;
+                leaderEpoch = batch.getLeaderEpoch();
+            }
+        }
+
+        /** Formats 0 and 1 can no longer be written, but an old topic can still hold them. They have no transactions. */
+        private void addLegacyBatch(RecordBatch legacy) {
+            legacy.ensureValid();
+            emitPiece();
+            if (legacy.nextOffset() > nextOffset) {
+                byte[] converted = convertLegacyBatch(legacy);
+                nextOffset = legacy.nextOffset();
+                leaderEpoch = legacy.partitionLeaderEpoch();
+                emitBytes(converted);
+            }
+        }
+
+        void emitPiece() {
+            if (nextOffset > startOffset) {
+                emitBytes(Arrays.copyOfRange(batch.getArray(), pieceStart, pieceEnd));
+            }
+        }
+
+        private void emitBytes(byte[] bytes) {
+            target.accept(new CommittedBatches(bytes, startOffset, new InputPosition(nextOffset, leaderEpoch)));
+            startOffset = nextOffset;
+            pieceStart = pieceEnd;
+        }
+    }
+
+    /** Must see every batch, in order, while an aborted transaction is open or still to come. */
     private boolean isAborted(RecordBatch batch) {
         while (!laterAborts.isEmpty() && laterAborts.peek().firstOffset() <= batch.lastOffset()) {
             abortingProducers.add(laterAborts.remove().producerId());
@@ -109,8 +158,7 @@ final class BatchFilter {
         return records.hasNext() && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
     }
 
-    /** Formats 0 and 1 can no longer be written, but an old topic can still hold them. */
-    private static RecordBatch convertLegacyBatch(RecordBatch batch) {
+    private static byte[] convertLegacyBatch(RecordBatch batch) {
         try (MemoryRecordsBuilder builder = MemoryRecords.builder(
                 ByteBuffer.allocate(batch.sizeInBytes()),
                 Compression.NONE,
@@ -120,23 +168,7 @@ final class BatchFilter {
                 record.ensureValid();
                 builder.appendWithOffset(record.offset(), new SimpleRecord(record));
             }
-            return builder.build().firstBatch();
+            return Utils.toArray(builder.build().buffer());
         }
-    }
-
-    private void appendBatch(RecordBatch batch) {
-        if (output.remaining() < batch.sizeInBytes()) {
-            int requiredBytes = output.position() + batch.sizeInBytes();
-            output = ByteBuffer.allocate(Math.max(requiredBytes, Math.min(2 * requiredBytes, TARGET_BYTES)))
-                    .put(output.flip());
-        }
-        batch.writeTo(output);
-    }
-
-    @SuppressWarnings("ByteBufferBackingArray") // This class allocates the buffer.
-    private CommittedBatches takeOutput(long startOffset, InputPosition next) {
-        byte[] bytes = Arrays.copyOf(output.array(), output.position());
-        output.clear();
-        return new CommittedBatches(bytes, startOffset, next);
     }
 }

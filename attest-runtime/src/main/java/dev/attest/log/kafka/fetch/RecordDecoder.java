@@ -47,8 +47,7 @@ final class RecordDecoder {
     final class Source {
         private final TopicPartition partition;
         private final CommittedBatches input;
-        private final Iterator<MutableRecordBatch> batches;
-        private int nextBatchStart;
+        private final BatchView batch;
         private @Nullable InputStream stream;
         private byte[] incompleteRecord = NO_BYTES;
         private boolean isFinished;
@@ -63,8 +62,7 @@ final class RecordDecoder {
         Source(TopicPartition partition, CommittedBatches input) {
             this.partition = partition;
             this.input = input;
-            batches = MemoryRecords.readableRecords(ByteBuffer.wrap(input.bytes()))
-                    .batchIterator();
+            batch = new BatchView(input.bytes(), 0, input.bytes().length);
         }
 
         boolean isFinished() {
@@ -121,45 +119,44 @@ final class RecordDecoder {
         }
 
         private void openBatch(int targetBytes) {
-            if (!batches.hasNext()) {
-                isFinished = true;
-                return;
-            }
-            DefaultRecordBatch batch = (DefaultRecordBatch) batches.next();
-            int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-            ByteBuffer payload = ByteBuffer.wrap(
-                            input.bytes(), nextBatchStart + headerBytes, batch.sizeInBytes() - headerBytes)
-                    .slice();
-            nextBatchStart += batch.sizeInBytes();
-            baseOffset = batch.baseOffset();
-            usesAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
-            baseTimestampMs = usesAppendTime ? batch.maxTimestamp() : batch.baseTimestamp();
-            leaderEpoch = batch.partitionLeaderEpoch();
-            remainingCount = batch.countOrNull();
+            do {
+                if (!batch.advance()) {
+                    isFinished = true;
+                    return;
+                }
+            } while (batch.isControlBatch());
+            baseOffset = batch.getBaseOffset();
+            usesAppendTime = batch.usesAppendTime();
+            baseTimestampMs = batch.getBaseTimestampMs();
+            leaderEpoch = batch.getLeaderEpoch();
+            remainingCount = batch.getRecordCount();
             if (remainingCount == 0) {
                 return;
             }
-            int readBytes = payload.limit() <= targetBytes / 8 ? readAtOnce(batch.compressionType(), payload) : -1;
+            int start = batch.getPayloadStart();
+            int payloadBytes = batch.getEnd() - start;
+            int readBytes = payloadBytes <= targetBytes / 8 ? readAtOnce(batch.getCodec(), start, payloadBytes) : -1;
             if (readBytes >= 0) {
                 indexRecords(readBytes);
                 checkBatchEnd();
             } else {
-                stream = Compression.of(batch.compressionType())
+                ByteBuffer payload = ByteBuffer.wrap(input.bytes(), start, payloadBytes).slice();
+                stream = Compression.of(batch.getCodec())
                         .build()
                         .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, codecBuffers);
             }
         }
 
         /** Returns the number of bytes that it put after the buffer's limit, or -1 if the payload needs a stream. */
-        private int readAtOnce(CompressionType codec, ByteBuffer payload) {
+        private int readAtOnce(CompressionType codec, int start, int payloadBytes) {
             if (codec == CompressionType.NONE) {
-                reserveBytes(payload.limit());
-                payload.get(buffer.array(), buffer.limit(), payload.limit());
-                return payload.limit();
+                reserveBytes(payloadBytes);
+                System.arraycopy(input.bytes(), start, buffer.array(), buffer.limit(), payloadBytes);
+                return payloadBytes;
             }
             if (codec == CompressionType.LZ4) {
                 reserveBytes(SmallLz4Frame.MAX_CONTENT_BYTES);
-                return SmallLz4Frame.tryDecompress(payload, buffer.array(), buffer.limit());
+                return SmallLz4Frame.tryDecompress(input.bytes(), start, payloadBytes, buffer.array(), buffer.limit());
             }
             return -1;
         }

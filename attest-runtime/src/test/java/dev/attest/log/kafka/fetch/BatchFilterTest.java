@@ -95,6 +95,23 @@ class BatchFilterTest {
     }
 
     @Test
+    void damagedSizeFormatOrChecksummedByteIsRefused() {
+        byte[] batch = Utils.toArray(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[10]))
+                .buffer());
+        // No checksum covers the base offset and the leader epoch.
+        IntStream.concat(IntStream.range(8 * 8, 8 * 12), IntStream.range(8 * 16, 8 * batch.length)).forEach(bit -> {
+            byte[] damaged = batch.clone();
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+            MemoryRecords response = MemoryRecords.readableRecords(ByteBuffer.wrap(damaged));
+            List<CommittedBatches> pieces = new ArrayList<>();
+
+            assertThatThrownBy(() -> filter.filterBatches(response, List.of(), 0, pieces::add), "bit %d", bit)
+                    .isInstanceOf(CorruptRecordException.class);
+            assertThat(pieces).isEmpty();
+        });
+    }
+
+    @Test
     void highlyCompressedBatchIsDecodedOneRecordAtATime() throws IOException {
         SimpleRecord[] records =
                 Collections.nCopies(100, new SimpleRecord(new byte[1 << 20])).toArray(SimpleRecord[]::new);
@@ -118,9 +135,9 @@ class BatchFilterTest {
     void smallLz4BatchOfAJavaProducerNeedsNoStream() {
         ByteBuffer batch = MemoryRecords.withRecords(Compression.lz4().build(), new SimpleRecord(new byte[1_000]))
                 .buffer();
-        ByteBuffer frame =
-                batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD).slice();
-        assertThat(SmallLz4Frame.tryDecompress(frame, new byte[SmallLz4Frame.MAX_CONTENT_BYTES], 0))
+        byte[] frame = Utils.toArray(batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+
+        assertThat(SmallLz4Frame.tryDecompress(frame, 0, frame.length, new byte[SmallLz4Frame.MAX_CONTENT_BYTES], 0))
                 .isGreaterThan(1_000);
     }
 
