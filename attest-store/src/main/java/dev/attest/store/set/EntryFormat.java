@@ -41,7 +41,7 @@ record EntryFormat(long minStamp, int keyBits, int headerBytes) {
         return header & ((1L << (Members.KIND_BITS + keyBits)) - 1);
     }
 
-    /** Returns a dictionary code or {@link EntryCursor#INLINE_KEY}. */
+    /** Returns a dictionary code or {@link RunCursor#INLINE_KEY}. */
     int getKeyCode(long header) {
         return ((int) header >>> Members.KIND_BITS & ((1 << keyBits) - 1)) - 1;
     }

@@ -123,15 +123,15 @@ final class EntryLog {
     }
 
     static int getShape(byte[] entries, int offset) {
-        return Bytes.getInt(entries, offset) & 0xFFFF;
+        return (int) Bytes.getLong(entries, offset) & 0xFFFF;
     }
 
     static int getKeyCode(byte[] entries, int offset) {
-        return Bytes.getInt(entries, offset + 8);
+        return (int) Bytes.getLong(entries, offset + 8);
     }
 
     static int getPrefix(byte[] entries, int offset) {
-        return Bytes.getInt(entries, offset + 12);
+        return (int) (Bytes.getLong(entries, offset + 8) >>> 32);
     }
 
     static int getEntryBytes(byte[] entries, int offset) {
@@ -147,7 +147,12 @@ final class EntryLog {
     }
 
     long computeHash(int offset) {
-        return hasher.hashPair(keys.getHash(getKeyCode(offset)), getShape(offset), array, offset + HEADER_BYTES);
+        return computeHash(array, offset, keys, hasher);
+    }
+
+    static long computeHash(byte[] entries, int offset, KeyDictionary keys, PairHasher hasher) {
+        return hasher.hashPair(
+                keys.getHash(getKeyCode(entries, offset)), getShape(entries, offset), entries, offset + HEADER_BYTES);
     }
 
     boolean isSamePair(int offset, EntryLog other, int otherOffset) {

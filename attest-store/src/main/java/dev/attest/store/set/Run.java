@@ -118,7 +118,7 @@ final class Run {
             boolean isMatch =
                     (block[offset] == firstByte || isEmpty) && pairs.isMember(pairIndex, shape, block, offset);
             offset += Members.getLength(shape);
-            if (keyCode == EntryCursor.INLINE_KEY) {
+            if (keyCode == RunCursor.INLINE_KEY) {
                 int keyLength = EntryFormat.readLength(block, offset);
                 offset += EntryFormat.getLengthBytes(keyLength) + keyLength;
                 if (offset > end) {

@@ -1,11 +1,29 @@
 package dev.attest.store.set;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 
-/** Reads a run sequentially. */
-final class RunCursor extends EntryCursor {
+/**
+ * Reads a run's entries in ascending order of their hash prefix. Every hash is computed from the bytes read, and the end is reached
+ * only if the count and digest are the expected ones. The fields describe the current entry.
+ */
+final class RunCursor {
     private static final int BLOCKS_PER_READ = 16;
+
+    /** The key code of an entry whose key is at {@link #inlineKeyOffset} in {@link #array}. */
+    static final int INLINE_KEY = -1;
+
+    final KeyDictionary keys;
+    final byte[] array;
+    long hash;
+    long stamp;
+    int shape;
+    int memberOffset;
+    int keyCode;
+    int inlineKeyOffset;
+    int inlineKeyLength;
+    long inlineKeyHash;
 
     private final Run run;
     private final EntryFormat format;
@@ -14,19 +32,16 @@ final class RunCursor extends EntryCursor {
     private int nextBlock;
     private int offset;
     private int blockEnd;
+    private long entryCount;
+    private long digest;
 
     RunCursor(Run run, PairHasher hasher) {
-        super(
-                readDictionary(run, hasher),
-                new byte
-                        [Math.min(BLOCKS_PER_READ, run.getLayout().dataBlockCount()) * BlockFile.BLOCK_BYTES
-                                + EntryFormat.PADDING_BYTES],
-                run.getLayout().tally(),
-                run.getFile().getReference().getFileName());
         this.hasher = hasher;
         this.run = run;
         format = run.getLayout().getEntryFormat();
         blockCount = run.getLayout().dataBlockCount();
+        keys = readDictionary(run, hasher);
+        array = new byte[Math.min(BLOCKS_PER_READ, blockCount) * BlockFile.BLOCK_BYTES + EntryFormat.PADDING_BYTES];
     }
 
     /** Returns the index of the data block of the current entry. */
@@ -34,8 +49,42 @@ final class RunCursor extends EntryCursor {
         return nextBlock - 1;
     }
 
-    @Override
-    boolean readEntry() {
+    /** Moves to the next entry, and returns false at the end. */
+    boolean advance() {
+        int previousPrefix = PairHasher.getPrefix(hash);
+        if (!readEntry()) {
+            new Tally(entryCount, digest).verifyEquals(run.getLayout().tally(), getFileName());
+            return false;
+        }
+        if (PairHasher.getPrefix(hash) < previousPrefix) {
+            throw new CorruptionException("entry " + entryCount + " of " + getFileName() + " is out of hash order");
+        }
+        entryCount++;
+        digest += PairHasher.getDigestTerm(hash, stamp);
+        return true;
+    }
+
+    byte[] getKeyArray() {
+        return keyCode == INLINE_KEY ? array : keys.getArray();
+    }
+
+    int getKeyOffset() {
+        return keyCode == INLINE_KEY ? inlineKeyOffset : keys.getOffset(keyCode);
+    }
+
+    int getKeyLength() {
+        return keyCode == INLINE_KEY ? inlineKeyLength : keys.getLength(keyCode);
+    }
+
+    long getKeyHash() {
+        return keyCode == INLINE_KEY ? inlineKeyHash : keys.getHash(keyCode);
+    }
+
+    private String getFileName() {
+        return run.getFile().getReference().getFileName();
+    }
+
+    private boolean readEntry() {
         if (offset >= blockEnd && !startBlock()) {
             return false;
         }

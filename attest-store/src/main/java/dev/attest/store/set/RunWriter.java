@@ -11,6 +11,8 @@ final class RunWriter {
     /** Bounds the memory of a merge. Further keys are stored in their entries. */
     private static final int MAX_DICTIONARY_BYTES = 1 << 20;
 
+    private static final int UNASSIGNED = -2;
+
     private final BlockFileWriter output;
     private final EntryFormat format;
     private final long maxStamp;
@@ -24,67 +26,113 @@ final class RunWriter {
     /** The offset in {@link #block} of the last entry, or 0 if the block has none. */
     private int lastOffset;
 
-    private long lastHash;
+    private int lastPrefix;
     private long entryCount;
     private long digest;
 
-    RunWriter(BlockFileWriter output, long minStamp, long maxStamp, long maxEntryCount, int maxKeyCount) {
+    private byte[] inlineKeyArray = Bytes.EMPTY;
+    private int inlineKeyOffset;
+    private int inlineKeyLength;
+
+    /** The caller writes or subtracts each entry of {@code input}, and adds the hashes of those that it writes. */
+    RunWriter(BlockFileWriter output, long minStamp, long maxStamp, Tally input, int maxKeyCount) {
         int keyBits = Math.min(EntryFormat.MAX_KEY_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(maxKeyCount));
         this.output = output;
         this.format = EntryFormat.forRange(minStamp, maxStamp, keyBits);
         this.maxStamp = maxStamp;
-        this.filter = BloomFilter.forEntryCount(maxEntryCount);
+        this.filter = BloomFilter.forEntryCount(input.count());
+        entryCount = input.count();
+        digest = input.digest();
+    }
+
+    /** Returns the array in which {@link #mapKeyCode} remembers its results for {@code source}. */
+    static int[] createCodeMap(KeyDictionary source) {
+        int[] codeMap = new int[source.getKeyCount()];
+        Arrays.fill(codeMap, UNASSIGNED);
+        return codeMap;
+    }
+
+    /** Like {@link #assignKeyCode}, for the key with {@code sourceCode} in {@code source}. */
+    int mapKeyCode(KeyDictionary source, int sourceCode, int[] codeMap) {
+        int code = codeMap[sourceCode];
+        return code >= 0 ? code : mapUncodedKey(source, sourceCode, codeMap);
+    }
+
+    private int mapUncodedKey(KeyDictionary source, int sourceCode, int[] codeMap) {
+        int offset = source.getOffset(sourceCode);
+        int length = source.getLength(sourceCode);
+        codeMap[sourceCode] = codeMap[sourceCode] == UNASSIGNED
+                ? assignKeyCode(source.getHash(sourceCode), source.getArray(), offset, length)
+                : setInlineKey(source.getArray(), offset, length);
+        return codeMap[sourceCode];
     }
 
     /**
-     * Returns this run's code for the key of {@code entry}, or {@link EntryCursor#INLINE_KEY} if the dictionary is full.
+     * Returns this run's code for the next entry's key, or {@link RunCursor#INLINE_KEY} if the dictionary is full.
      * Entries come in hash order, so frequent keys come first.
      */
-    int assignKeyCode(EntryCursor entry) {
-        long keyHash = entry.getKeyHash();
-        int code = keys.findCode(keyHash, entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
+    int assignKeyCode(long keyHash, byte[] array, int offset, int length) {
+        int code = keys.findCode(keyHash, array, offset, length);
         if (code != KeyDictionary.ABSENT) {
             return code;
         }
         if (keys.getKeyCount() + 1 >= 1 << format.keyBits() || keys.getKeyBytes() >= MAX_DICTIONARY_BYTES) {
-            return EntryCursor.INLINE_KEY;
+            return setInlineKey(array, offset, length);
         }
-        return keys.addKey(keyHash, entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
+        return keys.addKey(keyHash, array, offset, length);
     }
 
-    /** @param keyCode the result of {@link #assignKeyCode} */
-    void writeEntry(EntryCursor entry, int keyCode) {
-        int shape = entry.shape;
+    private int setInlineKey(byte[] array, int offset, int length) {
+        inlineKeyArray = array;
+        inlineKeyOffset = offset;
+        inlineKeyLength = length;
+        return RunCursor.INLINE_KEY;
+    }
+
+    /**
+     * Returns {@link SetState#NO_STAMP}, or the older stamp if the previous entry has the same pair. Only the newer one
+     * is kept, so that a pair that is added again and again does not fill blocks, all of which its lookups would read.
+     *
+     * @param keyCode the latest result of {@link #mapKeyCode} or {@link #assignKeyCode}
+     */
+    long writeEntry(int prefix, long stamp, int keyCode, int shape, byte[] array, int memberOffset) {
         int entryBytes = format.headerBytes() + EntryFormat.getShapeBytes(shape) + Members.getLength(shape);
-        if (keyCode == EntryCursor.INLINE_KEY) {
-            entryBytes += EntryFormat.getLengthBytes(entry.getKeyLength()) + entry.getKeyLength();
+        if (keyCode == RunCursor.INLINE_KEY) {
+            entryBytes += EntryFormat.getLengthBytes(inlineKeyLength) + inlineKeyLength;
         }
         if (blockLength == 0 || blockLength + entryBytes > BlockFile.PAYLOAD_BYTES) {
-            endBlock();
-            index.writeInt(PairHasher.getPrefix(entry.hash));
-            blockLength = EntryFormat.BLOCK_HEADER_BYTES;
-            lastOffset = 0;
+            startBlock(prefix);
         }
-        Bytes.putLong(block, blockLength, format.encodeHeader(shape, keyCode, entry.stamp));
-        int offset = blockLength + format.headerBytes();
+        int start = blockLength;
+        Bytes.putLong(block, start, format.encodeHeader(shape, keyCode, stamp));
+        int offset = start + format.headerBytes();
         if (Members.getKind(shape) == Members.RAW) {
             offset = EntryFormat.writeLength(Members.getLength(shape), block, offset);
         }
-        Members.copy(shape, entry.array, entry.memberOffset, block, offset);
-        if (keyCode == EntryCursor.INLINE_KEY) {
-            offset = EntryFormat.writeLength(entry.getKeyLength(), block, offset + Members.getLength(shape));
-            System.arraycopy(entry.getKeyArray(), entry.getKeyOffset(), block, offset, entry.getKeyLength());
+        Members.copy(shape, array, memberOffset, block, offset);
+        if (keyCode == RunCursor.INLINE_KEY) {
+            offset = EntryFormat.writeLength(inlineKeyLength, block, offset + Members.getLength(shape));
+            System.arraycopy(inlineKeyArray, inlineKeyOffset, block, offset, inlineKeyLength);
         }
-        if (entry.hash == lastHash && isLastPair(entryBytes)) {
-            keepNewerEntry(entry, entryBytes);
-            return;
+        if (prefix == lastPrefix && isLastPair(entryBytes)) {
+            return keepNewerEntry(stamp, entryBytes);
         }
-        lastHash = entry.hash;
-        lastOffset = blockLength;
-        blockLength += entryBytes;
-        filter.addHash(entry.hash);
-        entryCount++;
-        digest += PairHasher.getDigestTerm(entry.hash, entry.stamp);
+        lastPrefix = prefix;
+        lastOffset = start;
+        blockLength = start + entryBytes;
+        return SetState.NO_STAMP;
+    }
+
+    /** Takes an entry that has expired, or that {@link #writeEntry} has dropped, out of the run's tally. */
+    void subtractEntry(long hash, long stamp) {
+        entryCount--;
+        digest -= PairHasher.getDigestTerm(hash, stamp);
+    }
+
+    void addHashes(long[] hashes, int hashCount) {
+        for (int position = 0; position < hashCount; position++) {
+            filter.addHash(hashes[position]);
+        }
     }
 
     /** Completes and syncs the file, which must have an entry. The result has its whole filter in memory. */
@@ -125,13 +173,19 @@ final class RunWriter {
                         entryBytes - headerBytes, block, lastOffset + headerBytes, block, blockLength + headerBytes);
     }
 
-    /** Keeps a pair that is added again and again from filling blocks, all of which its lookups would read. */
-    private void keepNewerEntry(EntryCursor entry, int entryBytes) {
+    private long keepNewerEntry(long stamp, int entryBytes) {
         long lastStamp = format.getStamp(format.readHeader(block, lastOffset));
-        if (entry.stamp > lastStamp) {
+        if (stamp > lastStamp) {
             System.arraycopy(block, blockLength, block, lastOffset, entryBytes);
-            digest += PairHasher.getDigestTerm(lastHash, entry.stamp) - PairHasher.getDigestTerm(lastHash, lastStamp);
         }
+        return Math.min(stamp, lastStamp);
+    }
+
+    private void startBlock(int firstPrefix) {
+        endBlock();
+        index.writeInt(firstPrefix);
+        blockLength = EntryFormat.BLOCK_HEADER_BYTES;
+        lastOffset = 0;
     }
 
     private void endBlock() {

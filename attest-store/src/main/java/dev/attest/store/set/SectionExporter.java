@@ -21,14 +21,35 @@ final class SectionExporter {
         pending = new EntryLog(hasher);
     }
 
-    void exportEntries(EntryCursor entry) {
+    void exportEntries(RunCursor entry) {
         while (entry.advance()) {
             int keyCode = pending.getKeys()
                     .findOrAddKey(entry.getKeyHash(), entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
             pending.appendEntry(entry.hash, entry.stamp, keyCode, entry.shape, entry.array, entry.memberOffset);
-            if (pending.getLength() + pending.getKeys().getKeyBytes() >= targetBytes) {
-                emitSection();
-            }
+            emitSectionIfFull();
+        }
+    }
+
+    void exportLog(EntryLog log) {
+        Tally before = inserted.plus(pending.getTally());
+        KeyDictionary keys = log.getKeys();
+        for (int offset = 0; offset < log.getLength(); offset = log.getNextOffset(offset)) {
+            int code = log.getKeyCode(offset);
+            pending.appendEntry(
+                    log.computeHash(offset),
+                    log.getStamp(offset),
+                    pending.getKeys().findOrAddKey(keys.getHash(code), keys.getArray(), keys.getOffset(code), keys.getLength(code)),
+                    log.getShape(offset),
+                    log.getArray(),
+                    EntryLog.getMemberOffset(offset));
+            emitSectionIfFull();
+        }
+        inserted.plus(pending.getTally()).minus(before).verifyEquals(log.getTally(), "the memtable");
+    }
+
+    private void emitSectionIfFull() {
+        if (pending.getLength() + pending.getKeys().getKeyBytes() >= targetBytes) {
+            emitSection();
         }
     }
 

@@ -174,7 +174,7 @@ final class SetTable implements WindowedSetTable {
         long expiryFloor = state.expiryFloor();
         return new RunJob(
                 log.getLength(),
-                context -> log.getMaxStamp() < expiryFloor ? null : RunMerger.flushLog(log, expiryFloor, context),
+                context -> log.getMaxStamp() < expiryFloor ? null : LogFlusher.flushLog(log, expiryFloor, context),
                 run -> {
                     runs.addFlushedRun(run, consumed);
                     frozenMemtable = null;
@@ -220,7 +220,7 @@ final class SetTable implements WindowedSetTable {
         Tally held = logs.stream().map(EntryLog::getTally).reduce(RunSet.sumTallies(runs.getRuns()), Tally::plus);
         SectionExporter exporter = new SectionExporter(state, held, hasher, targetBytes, sections);
         runs.getRuns().forEach(run -> exporter.exportEntries(new RunCursor(run, hasher)));
-        logs.forEach(log -> exporter.exportEntries(new SortedLogCursor(log)));
+        logs.forEach(exporter::exportLog);
         exporter.emitSection();
     }
 

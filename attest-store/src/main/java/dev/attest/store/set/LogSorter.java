@@ -1,13 +1,15 @@
 package dev.attest.store.set;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
 /**
- * Reads an {@link EntryLog} in hash order. It copies the entries into partitions by the highest bits of their hash, and
- * sorts one partition at a time. A partition fits the CPU cache, so main memory is accessed only sequentially.
+ * Orders an {@link EntryLog} by hash. It copies the entries into partitions by the highest bits of their hash, and sorts
+ * one partition at a time. A partition fits the CPU cache, so main memory is accessed only sequentially. Every hash is
+ * computed again from the copy, and the end is reached only if the count and digest are those of the log.
  */
-final class SortedLogCursor extends EntryCursor {
+final class LogSorter {
     private static final int PREFIX_BITS = 31;
     private static final int PARTITION_BYTES = 128 << 10;
     private static final int UUID_ENTRY_BYTES = EntryLog.HEADER_BYTES + Members.UUID_BYTES;
@@ -15,7 +17,8 @@ final class SortedLogCursor extends EntryCursor {
     /** Only equal or crafted hashes exceed this, and would make the insertion sort quadratic. */
     private static final int MAX_BUCKET_SIZE = 32;
 
-    private final PairHasher hasher;
+    private final EntryLog log;
+    private final byte[] array;
     private final int partitionBits;
 
     /** The offset after each partition in {@link #array}. */
@@ -24,17 +27,17 @@ final class SortedLogCursor extends EntryCursor {
     private final int[] partitionSizes;
     private int nextPartition;
 
-    /** The entries of the current partition. Each value is a hash prefix and then an entry offset. */
     private final long[] order;
 
     private final long[] unsorted;
+    private final long[] hashes;
     private final int[] bucketStarts;
     private int orderSize;
-    private int index;
+    private Tally sorted = Tally.ZERO;
 
-    SortedLogCursor(EntryLog log) {
-        super(log.getKeys(), LargeArrays.acquireArray(log.getLength()), log.getTally(), "the memtable");
-        hasher = log.getHasher();
+    LogSorter(EntryLog log) {
+        this.log = log;
+        array = LargeArrays.acquireArray(log.getLength());
         partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(log.getLength() / PARTITION_BYTES);
         partitionEnds = new int[1 << partitionBits];
         partitionSizes = new int[1 << partitionBits];
@@ -48,24 +51,31 @@ final class SortedLogCursor extends EntryCursor {
         }
         order = new long[Arrays.stream(partitionSizes).max().orElseThrow()];
         unsorted = new long[order.length];
+        hashes = new long[order.length];
         bucketStarts = new int[1 << getBucketBits(order.length)];
     }
 
-    @Override
-    boolean readEntry() {
-        if (index == orderSize && !sortNextPartition()) {
-            return false;
-        }
-        int offset = (int) order[index++];
-        stamp = EntryLog.getStamp(array, offset);
-        shape = EntryLog.getShape(array, offset);
-        memberOffset = EntryLog.getMemberOffset(offset);
-        keyCode = EntryLog.getKeyCode(array, offset);
-        hash = hasher.hashPair(keys.getHash(keyCode), shape, array, memberOffset);
-        return true;
+    /** Returns the copy of the entries. */
+    byte[] getArray() {
+        return array;
     }
 
-    /** Ends the use of this cursor. */
+    /** Returns the size of the current partition. */
+    int getEntryCount() {
+        return orderSize;
+    }
+
+    /** Returns the current partition in ascending order. Each value is a hash prefix and then an entry offset. */
+    long[] getOrder() {
+        return order;
+    }
+
+    /** Returns the hashes of the current partition, in any order. */
+    long[] getHashes() {
+        return hashes;
+    }
+
+    /** Ends the use of this sorter. */
     void releaseArray() {
         LargeArrays.releaseArray(array);
     }
@@ -99,21 +109,22 @@ final class SortedLogCursor extends EntryCursor {
         return offset;
     }
 
-    /** Distributes the entries over buckets of less than one entry on average, and then orders the buckets' entries. */
-    private boolean sortNextPartition() {
+    /** Returns false at the end. It distributes a partition over buckets of less than one entry on average. */
+    boolean sortNextPartition() {
         while (nextPartition < partitionSizes.length && partitionSizes[nextPartition] == 0) {
             nextPartition++;
         }
         if (nextPartition == partitionSizes.length) {
+            sorted.verifyEquals(log.getTally(), "the memtable");
             return false;
         }
         int start = nextPartition == 0 ? 0 : partitionEnds[nextPartition - 1];
         orderSize = partitionSizes[nextPartition++];
-        index = 0;
+        hashEntries(start);
         int bucketCount = 1 << getBucketBits(orderSize);
         int shift = Integer.SIZE + PREFIX_BITS - partitionBits - getBucketBits(orderSize);
         Arrays.fill(bucketStarts, 0, bucketCount, 0);
-        countBuckets(start, shift, bucketCount - 1);
+        countBuckets(shift, bucketCount - 1);
         int maxBucketSize = convertSizesToStarts(bucketStarts, bucketCount);
         fillBuckets(shift, bucketCount - 1);
         if (maxBucketSize > MAX_BUCKET_SIZE) {
@@ -121,15 +132,28 @@ final class SortedLogCursor extends EntryCursor {
         } else {
             sortByInsertion();
         }
+        int partitionShift = Integer.SIZE + PREFIX_BITS - partitionBits;
+        if (order[0] >>> partitionShift != nextPartition - 1 || order[orderSize - 1] >>> partitionShift != nextPartition - 1) {
+            throw new CorruptionException("an entry of the memtable does not match its hash prefix");
+        }
         return true;
     }
 
-    private void countBuckets(int offset, int shift, int mask) {
+    private void hashEntries(int offset) {
+        long digest = 0;
         for (int entry = 0; entry < orderSize; entry++) {
-            long value = (long) EntryLog.getPrefix(array, offset) << Integer.SIZE | offset;
-            unsorted[entry] = value;
-            bucketStarts[(int) (value >>> shift) & mask]++;
+            long hash = EntryLog.computeHash(array, offset, log.getKeys(), log.getHasher());
+            hashes[entry] = hash;
+            unsorted[entry] = (long) PairHasher.getPrefix(hash) << Integer.SIZE | offset;
+            digest += PairHasher.getDigestTerm(hash, EntryLog.getStamp(array, offset));
             offset += EntryLog.getEntryBytes(array, offset);
+        }
+        sorted = sorted.plus(new Tally(orderSize, digest));
+    }
+
+    private void countBuckets(int shift, int mask) {
+        for (int entry = 0; entry < orderSize; entry++) {
+            bucketStarts[(int) (unsorted[entry] >>> shift) & mask]++;
         }
     }
 

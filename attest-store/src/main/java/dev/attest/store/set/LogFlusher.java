@@ -1,0 +1,55 @@
+package dev.attest.store.set;
+
+import dev.attest.store.table.JobContext;
+
+/** Writes the entries of an {@link EntryLog} that are at or above an expiry floor to one run. */
+final class LogFlusher {
+    private final KeyDictionary keys;
+    private final PairHasher hasher;
+    private final RunWriter writer;
+    private final long expiryFloor;
+    private final int[] outputCodes;
+
+    private LogFlusher(EntryLog log, RunWriter writer, long expiryFloor) {
+        this.expiryFloor = expiryFloor;
+        this.writer = writer;
+        keys = log.getKeys();
+        hasher = log.getHasher();
+        outputCodes = RunWriter.createCodeMap(keys);
+    }
+
+    /** {@code log} must have a stamp of at least {@code expiryFloor}. */
+    static Run flushLog(EntryLog log, long expiryFloor, JobContext context) {
+        RunWriter writer = new RunWriter(
+                context.createFile(),
+                Math.max(expiryFloor, log.getMinStamp()),
+                log.getMaxStamp(),
+                log.getTally(),
+                log.getKeys().getKeyCount());
+        LogFlusher flusher = new LogFlusher(log, writer, expiryFloor);
+        LogSorter sorter = new LogSorter(log);
+        while (sorter.sortNextPartition()) {
+            writer.addHashes(sorter.getHashes(), sorter.getEntryCount());
+            flusher.writeEntries(sorter.getArray(), sorter.getOrder(), sorter.getEntryCount());
+        }
+        sorter.releaseArray();
+        return writer.finishRun();
+    }
+
+    private void writeEntries(byte[] entries, long[] order, int entryCount) {
+        for (int index = 0; index < entryCount; index++) {
+            int offset = (int) order[index];
+            long stamp = EntryLog.getStamp(entries, offset);
+            long droppedStamp = stamp < expiryFloor ? stamp : writer.writeEntry(
+                    (int) (order[index] >>> Integer.SIZE),
+                    stamp,
+                    writer.mapKeyCode(keys, EntryLog.getKeyCode(entries, offset), outputCodes),
+                    EntryLog.getShape(entries, offset),
+                    entries,
+                    EntryLog.getMemberOffset(offset));
+            if (droppedStamp != SetState.NO_STAMP) {
+                writer.subtractEntry(EntryLog.computeHash(entries, offset, keys, hasher), droppedStamp);
+            }
+        }
+    }
+}
