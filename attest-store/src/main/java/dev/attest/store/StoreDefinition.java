@@ -11,4 +11,18 @@ public record StoreDefinition(String name, Kind kind, long windowSeconds) {
         KEY_VALUE,
         WINDOWED_SET
     }
+
+    /** The generated method is slow until it is compiled. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof StoreDefinition definition
+                && name.equals(definition.name)
+                && kind == definition.kind
+                && windowSeconds == definition.windowSeconds;
+    }
+
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
 }

@@ -23,8 +23,7 @@ class CopyRoleTest {
             first.drainBackgroundWork();
         }
         process = new StoreProcess(disk, 2);
-        TaskIdentity identity = StoreProcess.IDENTITY;
-        neighbor = process.directory.openTask(new TaskIdentity(identity.clusterId(), identity.changelogTopicId(), 4));
+        neighbor = openNeighbor(process);
     }
 
     @AfterEach
@@ -61,6 +60,36 @@ class CopyRoleTest {
         neighbor.setRole(CopyRole.RECOVERING);
         process.store.openWriteBuffer(ModelState.DEFINITIONS);
         assertThat(becomesWarm()).isFalse();
+    }
+
+    @Test
+    void mergesWaitForTheRebuildOfAnOwnerButNotOfAStandby() {
+        try (StoreProcess owner = new StoreProcess(new SimulatedDisk(3), 3)) {
+            ModelLog log = new ModelLog();
+            RandomWorkload workload = new RandomWorkload(owner, log, 3, 100);
+            workload.runCommits(2);
+            TaskStore rebuilt = openNeighbor(owner);
+            rebuilt.planRebuild(log.readFrom(0).get(1).record());
+            rebuilt.apply(log.readFrom(0).get(0));
+            rebuilt.setRole(CopyRole.OWNER);
+            for (int count = 0; count < 4; count++) {
+                workload.runCommits(2);
+                owner.drainBackgroundWork();
+            }
+            long unmergedBytes = owner.store.getDiskBytes();
+
+            owner.drainBackgroundWork();
+            assertThat(owner.store.getDiskBytes()).isEqualTo(unmergedBytes);
+
+            rebuilt.setRole(CopyRole.STANDBY);
+            owner.drainBackgroundWork();
+            assertThat(owner.store.getDiskBytes()).isLessThan(unmergedBytes);
+        }
+    }
+
+    private static TaskStore openNeighbor(StoreProcess host) {
+        TaskIdentity identity = StoreProcess.IDENTITY;
+        return host.directory.openTask(new TaskIdentity(identity.clusterId(), identity.changelogTopicId(), 4));
     }
 
     private boolean becomesWarm() {

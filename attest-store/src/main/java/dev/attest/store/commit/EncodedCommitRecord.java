@@ -56,7 +56,7 @@ public final class EncodedCommitRecord implements CommitRecord {
         header = HeaderCodec.readHeader(input, hash, names);
         flags = input.readVarIntAtMost(RESET_FLAG | CONTINUED_FLAG);
         for (int count = input.readCount(); count > 0; count--) {
-            StoreDefinition definition = HeaderCodec.readDefinition(input, names);
+            StoreDefinition definition = names.readDefinition(input);
             int sectionStart = input.skip(input.readVarInt());
             sections.add(new TableSection(definition, array, sectionStart, input.getPosition()));
         }

@@ -48,7 +48,7 @@ public final class HeaderCodec {
         SortedMap<String, InputPosition> positions = new TreeMap<>();
         for (int count = input.readCount(); count > 0; count--) {
             positions.put(
-                    names.readName(input), new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
+                    names.readTopic(input), new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
         }
         long rebuildAge = input.readVarLong();
         if (rebuildAge < 0 || rebuildAge >= sequence) {
@@ -80,8 +80,8 @@ public final class HeaderCodec {
         output.writeVarLong(definition.windowSeconds());
     }
 
-    public static StoreDefinition readDefinition(ByteReader input, NameCache names) {
-        String name = names.readName(input);
+    public static StoreDefinition readDefinition(ByteReader input) {
+        String name = input.readString();
         int code = input.readByte();
         StoreDefinition.Kind kind = switch (code) {
             case KEY_VALUE -> StoreDefinition.Kind.KEY_VALUE;

@@ -1,33 +1,64 @@
 package dev.attest.store.commit;
 
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.io.ByteReader;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
-/** Decodes the topic and store names of commit records, which are nearly always those of the previous record. */
+/** Decodes the topic names and store definitions of commit records, which are nearly always the previous record's. */
 public final class NameCache {
-    private byte[][] encodedNames = {};
-    private String[] names = {};
-    private int nextIndex;
+    private final Fields<String> topics = new Fields<>(ByteReader::readString);
+    private final Fields<StoreDefinition> definitions = new Fields<>(HeaderCodec::readDefinition);
 
-    /** Expects the first name of a record next. */
+    /** Expects the first topic and the first definition of a record next. */
     void rewind() {
-        nextIndex = 0;
+        topics.nextIndex = 0;
+        definitions.nextIndex = 0;
     }
 
-    String readName(ByteReader input) {
-        int byteCount = input.readVarInt();
-        int start = input.skip(byteCount);
-        int index = nextIndex++;
-        if (index == names.length) {
-            encodedNames = Arrays.copyOf(encodedNames, 2 * index + 4);
-            names = Arrays.copyOf(names, 2 * index + 4);
+    String readTopic(ByteReader input) {
+        return topics.readValue(input);
+    }
+
+    StoreDefinition readDefinition(ByteReader input) {
+        return definitions.readValue(input);
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Field<T>(byte[] bytes, T value) {}
+
+    /** The fields of one type in the previous record. No encoding is a prefix of another. */
+    private static final class Fields<T> {
+        private final Function<ByteReader, T> decoder;
+        private final List<Field<T>> fields = new ArrayList<>();
+        private int nextIndex;
+
+        Fields(Function<ByteReader, T> decoder) {
+            this.decoder = decoder;
         }
-        byte[] cached = encodedNames[index];
-        if (cached == null || !Arrays.equals(cached, 0, cached.length, input.getArray(), start, start + byteCount)) {
-            encodedNames[index] = Arrays.copyOfRange(input.getArray(), start, start + byteCount);
-            names[index] = new String(encodedNames[index], StandardCharsets.UTF_8);
+
+        T readValue(ByteReader input) {
+            if (nextIndex < fields.size()) {
+                Field<T> field = fields.get(nextIndex);
+                int start = input.getPosition();
+                int end = start + Math.min(field.bytes().length, input.getRemaining());
+                if (Arrays.equals(field.bytes(), 0, field.bytes().length, input.getArray(), start, end)) {
+                    nextIndex++;
+                    input.skip(end - start);
+                    return field.value();
+                }
+            }
+            return decodeValue(input);
         }
-        return names[index];
+
+        private T decodeValue(ByteReader input) {
+            int start = input.getPosition();
+            T value = decoder.apply(input);
+            fields.subList(nextIndex++, fields.size()).clear();
+            fields.add(new Field<>(Arrays.copyOfRange(input.getArray(), start, input.getPosition()), value));
+            return value;
+        }
     }
 }

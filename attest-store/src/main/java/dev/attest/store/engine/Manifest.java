@@ -83,7 +83,7 @@ record Manifest(TaskIdentity identity, AppliedRange range, List<TableEntry> tabl
                 new CommitPoint(HeaderCodec.readHeader(input, HeaderCodec.readHash(input), names), input.readVarLong());
         List<TableEntry> tables = new ArrayList<>();
         for (int tableCount = input.readCount(); tableCount > 0; tableCount--) {
-            StoreDefinition definition = HeaderCodec.readDefinition(input, names);
+            StoreDefinition definition = HeaderCodec.readDefinition(input);
             List<FileReference> files = new ArrayList<>();
             for (int fileCount = input.readCount(); fileCount > 0; fileCount--) {
                 files.add(FileReference.readFrom(input));

@@ -67,9 +67,10 @@ public final class ByteReader {
 
     private long readLongVarLong() {
         long value = 0;
-        for (int shift = 0; shift < 64; shift += 7) {
+        // The JIT compiler would unroll a counted loop at every call site.
+        for (long weight = 1; weight != 0; weight <<= 7) {
             int next = readByte();
-            value |= (long) (next & 0x7F) << shift;
+            value |= (next & 0x7F) * weight;
             if (next < 0x80) {
                 return value;
             }

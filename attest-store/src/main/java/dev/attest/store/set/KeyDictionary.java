@@ -8,8 +8,13 @@ import java.util.Arrays;
 final class KeyDictionary {
     static final int ABSENT = -1;
 
-    /** The number of keys whose cache misses overlap. */
-    private static final int READ_CHUNK_SIZE = 32;
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** A third of a core's second-level cache. */
+    private static final int MAX_SCANNED_BYTES = 384 << 10;
+
+    private static final int MIN_LOOKUPS_PER_SCAN = 256;
+    private static final int KEYS_SCANNED_PER_LOOKUP = 4;
 
     private final ByteWriter keys = new ByteWriter(0);
     private int[] offsets = new int[3];
@@ -19,6 +24,7 @@ final class KeyDictionary {
 
     private int keyCount;
     private final int expectedKeyCount;
+    private int lookupsUntilScan = MIN_LOOKUPS_PER_SCAN;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
     private long loadedSum;
@@ -116,24 +122,64 @@ final class KeyDictionary {
 
     /** Reads {@code count} results of {@link #writeKey}, and returns the keys' codes in this dictionary. */
     int[] readKeys(ByteReader input, int count, PairHasher hasher) {
+        lookupsUntilScan -= count;
+        if (lookupsUntilScan < 0) {
+            lookupsUntilScan = Math.max(MIN_LOOKUPS_PER_SCAN, keyCount / KEYS_SCANNED_PER_LOOKUP);
+            loadedSum = getUsedBytes() <= MAX_SCANNED_BYTES ? scanArrays() : 0;
+        }
+        KeyChunk chunk = KeyChunk.getForCurrentThread();
         int[] codes = new int[count];
-        int[] lengths = new int[Math.min(READ_CHUNK_SIZE, count)];
-        long[] keyHashes = new long[lengths.length];
-        byte[] array = input.getArray();
-        for (int start = 0; start < count; start += READ_CHUNK_SIZE) {
-            int size = Math.min(READ_CHUNK_SIZE, count - start);
-            for (int index = 0; index < size; index++) {
-                lengths[index] = input.readVarIntAtMost(Members.MAX_PAIR_BYTES);
-                // Holds the key's offset until its code is known.
-                codes[start + index] = input.skip(lengths[index]);
-                keyHashes[index] = hasher.hashKey(array, codes[start + index], lengths[index]);
-            }
-            loadedSum = loadKeys(keyHashes, 0, size);
-            for (int index = 0; index < size; index++) {
-                codes[start + index] = findOrAddKey(keyHashes[index], array, codes[start + index], lengths[index]);
+        for (int start = 0; start < count; start += KeyChunk.MAX_SIZE) {
+            chunk.readKeys(input, Math.min(KeyChunk.MAX_SIZE, count - start), hasher);
+            findCandidates(chunk, codes, start);
+            for (long misses = findMisses(input.getArray(), chunk, codes, start); misses != 0; misses &= misses - 1) {
+                int index = Long.numberOfTrailingZeros(misses);
+                codes[start + index] =
+                        findOrAddKey(chunk.hashes[index], input.getArray(), chunk.offsets[index], chunk.lengths[index]);
             }
         }
         return codes;
+    }
+
+    /** Loads every cache line. The changelog that streams through the CPU cache would evict the infrequent keys. */
+    private long scanArrays() {
+        long sum = 0;
+        for (int slot = 0; slot < slots.length; slot += CACHE_LINE_BYTES / Integer.BYTES) {
+            sum += slots[slot];
+        }
+        for (int code = 0; code < keyCount; code += CACHE_LINE_BYTES / Long.BYTES) {
+            sum += hashes[code] + offsets[code];
+        }
+        for (int offset = 0; offset < keys.getLength(); offset += CACHE_LINE_BYTES) {
+            sum += keys.getArray()[offset];
+        }
+        return sum;
+    }
+
+    /** Stores the code in each key's first slot. The loops are short, so that their cache misses overlap. */
+    private void findCandidates(KeyChunk chunk, int[] codes, int start) {
+        int mask = slots.length - 1;
+        for (int index = 0; index < chunk.size; index++) {
+            codes[start + index] = Math.max(0, slots[(int) chunk.hashes[index] & mask] - 1);
+        }
+        byte[] array = keys.getArray();
+        long sum = 0;
+        for (int index = 0; index < chunk.size; index++) {
+            int code = codes[start + index];
+            sum += hashes[code] + (offsets[code] < array.length ? array[offsets[code]] : 0);
+        }
+        loadedSum = sum;
+    }
+
+    /** Returns a bit for each key of {@code chunk} that differs from its candidate. */
+    private long findMisses(byte[] array, KeyChunk chunk, int[] codes, int start) {
+        long misses = 0;
+        for (int index = 0; index < chunk.size; index++) {
+            if (keyCount == 0 || !isKey(codes[start + index], array, chunk.offsets[index], chunk.lengths[index])) {
+                misses |= 1L << index;
+            }
+        }
+        return misses;
     }
 
     private void growArrays() {
