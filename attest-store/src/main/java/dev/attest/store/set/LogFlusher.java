@@ -40,13 +40,15 @@ final class LogFlusher {
         for (int index = 0; index < entryCount; index++) {
             int offset = (int) order[index];
             long stamp = EntryLog.getStamp(entries, offset);
-            long droppedStamp = stamp < expiryFloor ? stamp : writer.writeEntry(
-                    (int) (order[index] >>> Integer.SIZE),
-                    stamp,
-                    writer.mapKeyCode(keys, EntryLog.getKeyCode(entries, offset), outputCodes),
-                    EntryLog.getShape(entries, offset),
-                    entries,
-                    EntryLog.getMemberOffset(offset));
+            long droppedStamp = stamp < expiryFloor
+                    ? stamp
+                    : writer.writeEntry(
+                            (int) (order[index] >>> Integer.SIZE),
+                            stamp,
+                            writer.mapKeyCode(keys, EntryLog.getKeyCode(entries, offset), outputCodes),
+                            EntryLog.getShape(entries, offset),
+                            entries,
+                            EntryLog.getMemberOffset(offset));
             if (droppedStamp != SetState.NO_STAMP) {
                 writer.subtractEntry(EntryLog.computeHash(entries, offset, keys, hasher), droppedStamp);
             }

@@ -133,7 +133,8 @@ final class LogSorter {
             sortByInsertion();
         }
         int partitionShift = Integer.SIZE + PREFIX_BITS - partitionBits;
-        if (order[0] >>> partitionShift != nextPartition - 1 || order[orderSize - 1] >>> partitionShift != nextPartition - 1) {
+        if (order[0] >>> partitionShift != nextPartition - 1
+                || order[orderSize - 1] >>> partitionShift != nextPartition - 1) {
             throw new CorruptionException("an entry of the memtable does not match its hash prefix");
         }
         return true;

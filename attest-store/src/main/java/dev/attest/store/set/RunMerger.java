@@ -2,7 +2,6 @@ package dev.attest.store.set;
 
 import dev.attest.store.table.JobContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Writes the entries of some runs that are at or above an expiry floor to one run. */
@@ -48,7 +47,11 @@ final class RunMerger {
             maxStamp = Math.max(maxStamp, run.getLayout().maxStamp());
         }
         RunWriter writer = new RunWriter(
-                context.createFile(), Math.max(expiryFloor, minStamp), maxStamp, RunSet.sumTallies(runs), countKeys(cursors));
+                context.createFile(),
+                Math.max(expiryFloor, minStamp),
+                maxStamp,
+                RunSet.sumTallies(runs),
+                countKeys(cursors));
         return new RunMerger(cursors, writer, expiryFloor).writeRun();
     }
 
@@ -96,10 +99,16 @@ final class RunMerger {
         if (entry.stamp >= expiryFloor) {
             hashes[hashCount++] = entry.hash;
             int keyCode = entry.keyCode == RunCursor.INLINE_KEY
-                    ? writer.assignKeyCode(entry.inlineKeyHash, entry.array, entry.inlineKeyOffset, entry.inlineKeyLength)
+                    ? writer.assignKeyCode(
+                            entry.inlineKeyHash, entry.array, entry.inlineKeyOffset, entry.inlineKeyLength)
                     : writer.mapKeyCode(entry.keys, entry.keyCode, keyCodes[input]);
             droppedStamp = writer.writeEntry(
-                    PairHasher.getPrefix(entry.hash), entry.stamp, keyCode, entry.shape, entry.array, entry.memberOffset);
+                    PairHasher.getPrefix(entry.hash),
+                    entry.stamp,
+                    keyCode,
+                    entry.shape,
+                    entry.array,
+                    entry.memberOffset);
         }
         if (droppedStamp != SetState.NO_STAMP) {
             writer.subtractEntry(entry.hash, droppedStamp);

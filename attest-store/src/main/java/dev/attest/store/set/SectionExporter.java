@@ -38,7 +38,9 @@ final class SectionExporter {
             pending.appendEntry(
                     log.computeHash(offset),
                     log.getStamp(offset),
-                    pending.getKeys().findOrAddKey(keys.getHash(code), keys.getArray(), keys.getOffset(code), keys.getLength(code)),
+                    pending.getKeys()
+                            .findOrAddKey(
+                                    keys.getHash(code), keys.getArray(), keys.getOffset(code), keys.getLength(code)),
                     log.getShape(offset),
                     log.getArray(),
                     EntryLog.getMemberOffset(offset));

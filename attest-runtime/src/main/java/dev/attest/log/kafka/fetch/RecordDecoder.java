@@ -7,15 +7,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -140,7 +135,8 @@ final class RecordDecoder {
                 indexRecords(readBytes);
                 checkBatchEnd();
             } else {
-                ByteBuffer payload = ByteBuffer.wrap(input.bytes(), start, payloadBytes).slice();
+                ByteBuffer payload =
+                        ByteBuffer.wrap(input.bytes(), start, payloadBytes).slice();
                 stream = Compression.of(batch.getCodec())
                         .build()
                         .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, codecBuffers);

@@ -12,7 +12,7 @@ final class SmallLz4Frame {
     private static final long HEADER = 0x82_40_60_184D2204L;
 
     private static final int HEADER_BYTES = 7;
-    private static final long HEADER_MASK = (1L << Byte.SIZE * HEADER_BYTES) - 1;
+    private static final long HEADER_MASK = (1L << (Byte.SIZE * HEADER_BYTES)) - 1;
     private static final int BLOCK_START = HEADER_BYTES + Integer.BYTES;
     private static final int OVERHEAD_BYTES = BLOCK_START + Integer.BYTES;
     private static final LZ4SafeDecompressor DECOMPRESSOR =

@@ -99,16 +99,17 @@ class BatchFilterTest {
         byte[] batch = Utils.toArray(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[10]))
                 .buffer());
         // No checksum covers the base offset and the leader epoch.
-        IntStream.concat(IntStream.range(8 * 8, 8 * 12), IntStream.range(8 * 16, 8 * batch.length)).forEach(bit -> {
-            byte[] damaged = batch.clone();
-            damaged[bit / 8] ^= (byte) (1 << bit % 8);
-            MemoryRecords response = MemoryRecords.readableRecords(ByteBuffer.wrap(damaged));
-            List<CommittedBatches> pieces = new ArrayList<>();
+        IntStream.concat(IntStream.range(8 * 8, 8 * 12), IntStream.range(8 * 16, 8 * batch.length))
+                .forEach(bit -> {
+                    byte[] damaged = batch.clone();
+                    damaged[bit / 8] ^= (byte) (1 << bit % 8);
+                    MemoryRecords response = MemoryRecords.readableRecords(ByteBuffer.wrap(damaged));
+                    List<CommittedBatches> pieces = new ArrayList<>();
 
-            assertThatThrownBy(() -> filter.filterBatches(response, List.of(), 0, pieces::add), "bit %d", bit)
-                    .isInstanceOf(CorruptRecordException.class);
-            assertThat(pieces).isEmpty();
-        });
+                    assertThatThrownBy(() -> filter.filterBatches(response, List.of(), 0, pieces::add), "bit %d", bit)
+                            .isInstanceOf(CorruptRecordException.class);
+                    assertThat(pieces).isEmpty();
+                });
     }
 
     @Test
