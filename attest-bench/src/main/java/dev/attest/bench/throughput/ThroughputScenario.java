@@ -3,6 +3,8 @@ package dev.attest.bench.throughput;
 import dev.attest.harness.load.IdStyle;
 import dev.attest.harness.load.Workload;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A workload and what is measured on it. Scenarios with the same {@code inputName} share their filled state. */
 record ThroughputScenario(
@@ -19,6 +21,7 @@ record ThroughputScenario(
     }
 
     private static final Workload MAIN = Workload.DEFAULT;
+    private static final Pattern PARTITIONS = Pattern.compile("([1-9][0-9]{0,4})-partitions");
 
     /** Fixed rates come before backlogs on the same input, because they first have to drain what a backlog leaves. */
     static final List<ThroughputScenario> ALL = List.of(
@@ -31,15 +34,18 @@ record ThroughputScenario(
             createBacklog("prefixed-ids", "prefixed", MAIN.withIdStyle(IdStyle.PREFIXED), 16),
             createBacklog("long-ids", "long", MAIN.withIdStyle(IdStyle.LONG), 16),
             createBacklog("1-partition", "narrow", MAIN, 1),
-            createBacklog("2048-partitions", "wide", MAIN, 2048),
             createBacklog("1m-merchants", "tenfold", MAIN.withMerchants(1_000_000, 1), 16),
             createBacklog("large-totals", "uniform", MAIN.withMerchants(100_000_000, 0), 16));
 
     static ThroughputScenario parse(String name) {
+        Matcher partitions = PARTITIONS.matcher(name);
+        if (partitions.matches()) {
+            return createBacklog(name, "wide" + partitions.group(1), MAIN, Integer.parseInt(partitions.group(1)));
+        }
         return ALL.stream()
                 .filter(scenario -> scenario.name.equals(name))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("--scenarios has '" + name + "'; expected any of "
+                .orElseThrow(() -> new IllegalArgumentException("--scenarios has '" + name + "'; expected N-partitions or any of "
                         + ALL.stream().map(ThroughputScenario::name).toList()));
     }
 
