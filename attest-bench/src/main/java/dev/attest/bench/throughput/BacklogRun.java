@@ -29,6 +29,14 @@ record BacklogRun(
         long startCount = deployment.getOutput().sumEndOffsets();
         long backlogCount = (long) (options.backlogCount * Math.sqrt(scenario.coreCount()));
         testbed.runOnAllCores(() -> deployment.getInput().extendTo(startCount + backlogCount));
+        long availableBytes = options.availableMegabytes * 1_000_000;
+        MemoryBallast ballast = availableBytes > 0 ? new MemoryBallast(availableBytes) : null;
+        try (ballast) {
+            measureWorker(report, startCount, backlogCount);
+        }
+    }
+
+    private void measureWorker(Report report, long startCount, long backlogCount) {
         ChildProcess worker = deployment.startWorker(0, cores, scenario.coreCount(), 0, WorkerSpec.Traffic.BACKLOG);
         AtomicBoolean isEvicting = new AtomicBoolean(scenario.mode() == ThroughputScenario.Mode.UNCACHED);
         CompletableFuture<Void> evictor = CompletableFuture.runAsync(() -> {
@@ -44,6 +52,7 @@ record BacklogRun(
             Sample last =
                     waitForOutput(worker, startCount + (long) (USABLE_SHARE * backlogCount), options.measuredSeconds);
             double residentMegabytes = Host.getPeakResidentMegabytes(worker);
+            double cachedMegabytes = MemoryBallast.readMemoryBytes("Cached") / 1e6;
             deployment.stopWorkers();
             long eventCount = deployment.getOutput().countRecords(first.offsets, last.offsets);
             String system = deployment.getSystem().name();
@@ -54,6 +63,11 @@ record BacklogRun(
                     "CPU per event, us",
                     (last.cpuSeconds - first.cpuSeconds) * 1e6 / eventCount);
             report.addValue(scenario.name(), system, "peak resident MB", residentMegabytes);
+            if (options.availableMegabytes > 0) {
+                long stateBytes = Host.getDirectoryBytes(deployment.getStateDirectory(0));
+                report.addValue(scenario.name(), system, "state on disk, MB", stateBytes / 1e6);
+                report.addValue(scenario.name(), system, "page cache of the machine, MB", cachedMegabytes);
+            }
         } finally {
             isEvicting.set(false);
             evictor.join();

@@ -30,6 +30,13 @@ final class ThroughputOptions {
     long backlogCount;
 
     @Option(
+            names = "--available-megabytes",
+            paramLabel = "N",
+            description =
+                    "During a backlog, another process holds all of the machine's memory except N MB for the worker and the page cache. Use it only on a dedicated machine (default: no limit).")
+    long availableMegabytes;
+
+    @Option(
             names = "--defer-check",
             description =
                     "Leaves the results of backlogs to a later run on the same --directory, such as one with --runs 0. The check needs more memory than the state has on disk.")

@@ -45,8 +45,9 @@ record ThroughputScenario(
         return ALL.stream()
                 .filter(scenario -> scenario.name.equals(name))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("--scenarios has '" + name + "'; expected N-partitions or any of "
-                        + ALL.stream().map(ThroughputScenario::name).toList()));
+                .orElseThrow(() ->
+                        new IllegalArgumentException("--scenarios has '" + name + "'; expected N-partitions or any of "
+                                + ALL.stream().map(ThroughputScenario::name).toList()));
     }
 
     private static ThroughputScenario createBacklog(

@@ -20,6 +20,8 @@ final class BloomFilter {
     static final int LINE_BYTES = 8 * WORDS_PER_LINE;
     static final int LINES_PER_BLOCK = BlockFile.PAYLOAD_BYTES / LINE_BYTES;
     static final int SELECTOR_BITS_PER_WORD = 6;
+    /** The share of a word's 64 bits that the entries of its line set. */
+    static final double FALSE_POSITIVE_RATE_PER_WORD = 0.4;
 
     private static final int ENTRIES_PER_LINE = 32;
 

@@ -17,19 +17,17 @@ import org.jspecify.annotations.Nullable;
  * inserted up to that commit.
  */
 final class RunSet {
-    /** Filters grow only with this much to spare, so that a small change of demand does not reload them. */
-    private static final double GROWTH_MARGIN = 1.03;
-
     private static final int SEQUENTIAL_BLOCKS_PER_RANDOM_READ = 4;
 
+    private record FilterLoad(Run run, int wordCount) {}
+
     private final MemoryAccount memory;
+    private final FilterAllocation filters;
     private List<Run> runs = List.of();
     /** The entries that no run holds: expired, replaced by a newer stamp, or inserted before a rebuild began. */
     private Tally retired = Tally.ZERO;
 
     private long lastFlushedStamp = SetState.NO_STAMP;
-    private long filterBytes;
-    private int filterWordCount;
     /** Whether no expiry or merge was due, and neither the runs nor the flushed commit has changed since. */
     private boolean isIdle;
 
@@ -37,6 +35,7 @@ final class RunSet {
 
     RunSet(MemoryAccount memory) {
         this.memory = memory;
+        filters = new FilterAllocation(memory);
     }
 
     void readFrom(ByteReader input, List<BlockFile> files) {
@@ -91,9 +90,9 @@ final class RunSet {
     }
 
     boolean hasLoadedFilters() {
-        int wordCount = updateFilterWordCount();
+        filters.update();
         for (Run run : runs) {
-            if (run.getFilterWordCount() < wordCount) {
+            if (run.getFilterWordCount() < filters.getWordCount(run)) {
                 return false;
             }
         }
@@ -106,12 +105,12 @@ final class RunSet {
         if (hasLoadedFilters()) {
             return null;
         }
-        int wordCount = filterWordCount;
-        List<Run> unloaded = runs.stream()
-                .filter(run -> run.getFilterWordCount() < wordCount)
+        List<FilterLoad> loads = runs.stream()
+                .filter(run -> run.getFilterWordCount() < filters.getWordCount(run))
                 .sorted(Comparator.comparingLong(Run::getEntryCount))
+                .map(run -> new FilterLoad(run, filters.getWordCount(run)))
                 .toList();
-        return new RunJob(0, context -> loadFilters(unloaded, wordCount, context), unused -> {});
+        return new RunJob(0, context -> loadFilters(loads, context), unused -> {});
     }
 
     /** Returns the expiry that is due, or else the merge, or null. */
@@ -140,26 +139,12 @@ final class RunSet {
                 output -> replaceRuns(inputs, output, sumTallies(inputs)));
     }
 
-    private static @Nullable Run loadFilters(List<Run> unloaded, int wordCount, JobContext context) {
-        for (Run run : unloaded) {
+    private static @Nullable Run loadFilters(List<FilterLoad> loads, JobContext context) {
+        for (FilterLoad load : loads) {
             context.checkCancelled();
-            run.loadFilter(wordCount);
+            load.run().loadFilter(load.wordCount());
         }
         return null;
-    }
-
-    /** Shrinks the filters to this set's share of the memory. Returns the number of words per line that they may have. */
-    private int updateFilterWordCount() {
-        double affordable = BloomFilter.WORDS_PER_LINE * memory.getElasticShare();
-        boolean canGrow =
-                filterWordCount < BloomFilter.WORDS_PER_LINE && affordable >= (filterWordCount + 1) * GROWTH_MARGIN;
-        if (affordable < filterWordCount || canGrow) {
-            filterWordCount = (int) Math.min(BloomFilter.WORDS_PER_LINE, affordable);
-        }
-        for (Run run : runs) {
-            run.truncateFilter(filterWordCount);
-        }
-        return filterWordCount;
     }
 
     /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
@@ -168,7 +153,8 @@ final class RunSet {
             // Reading a small filter whole costs less than reading one block of it for each pair.
             if (run.getFilter() == null
                     && run.getLayout().getFilterBlockCount() <= SEQUENTIAL_BLOCKS_PER_RANDOM_READ * (to - from)) {
-                run.loadFilter(updateFilterWordCount());
+                filters.update();
+                run.loadFilter(filters.getWordCount(run));
             }
         }
         RunProbe.findStamps(runs, pairs, from, to, fileSystem);
@@ -178,13 +164,7 @@ final class RunSet {
         memory.reserve(sumIndexBytes(next) - sumIndexBytes(runs));
         runs = List.copyOf(next);
         isIdle = false;
-        long nextFilterBytes = BloomFilter.LINE_BYTES
-                * runs.stream()
-                        .mapToLong(run -> run.getLayout().filterLineCount())
-                        .sum();
-        memory.addElasticDemand(nextFilterBytes - filterBytes);
-        filterBytes = nextFilterBytes;
-        updateFilterWordCount();
+        filters.setRuns(runs);
     }
 
     private static long sumIndexBytes(List<Run> runs) {

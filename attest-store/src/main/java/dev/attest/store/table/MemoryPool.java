@@ -3,10 +3,15 @@ package dev.attest.store.table;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One part of the memory budget, shared by all tasks of a directory. Thread-safe. */
 public final class MemoryPool {
+    private static final Logger LOG = LoggerFactory.getLogger(MemoryPool.class);
+
     private final long limitBytes;
+    private final AtomicLong warningThresholdBytes;
     private final @Nullable MemoryPool lender;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong activeDemandBytes = new AtomicLong();
@@ -21,6 +26,7 @@ public final class MemoryPool {
     public MemoryPool(long limitBytes, @Nullable MemoryPool lender) {
         this.limitBytes = limitBytes;
         this.lender = lender;
+        warningThresholdBytes = new AtomicLong((long) (1.5 * limitBytes));
     }
 
     public MemoryAccount openAccount() {
@@ -51,6 +57,19 @@ public final class MemoryPool {
 
     void addElasticDemand(MemoryAccount.Priority priority, long byteCount) {
         (priority == MemoryAccount.Priority.ACTIVE ? activeDemandBytes : standbyDemandBytes).addAndGet(byteCount);
+        logShortage();
+    }
+
+    /** Warns when lookups become noticeably slower, and again whenever the demand has doubled. */
+    private void logShortage() {
+        long demandBytes = activeDemandBytes.get();
+        long thresholdBytes = warningThresholdBytes.get();
+        if (demandBytes > thresholdBytes && warningThresholdBytes.compareAndSet(thresholdBytes, 2 * demandBytes)) {
+            LOG.warn(
+                    "The filters of the running tasks need {} bytes, but the memory budget has {} for them. Lookups are slower until the heap or memory.budget.bytes is raised; see docs/sizing.md",
+                    demandBytes,
+                    limitBytes);
+        }
     }
 
     double getElasticShare(MemoryAccount.Priority priority) {

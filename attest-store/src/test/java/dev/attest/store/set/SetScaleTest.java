@@ -146,6 +146,23 @@ class SetScaleTest {
         assertThat(readCounts[2]).isGreaterThanOrEqualTo(10_000);
     }
 
+    @Test
+    void smallRunsAddFewReadsWhenFilterMemoryIsShort() {
+        // The filters need 206,000 bytes. With 2 words of 8 in every run, each run costs 1,600 reads.
+        fixture = new SetFixture(WINDOW, PairHasher.FULL, StoreOptions.forMemoryBudget(1 << 30), 65_000);
+        addBatches(1, 100_000, batch -> WINDOW);
+        addBatches(1, 3000, batch -> WINDOW);
+        addBatches(1, 64, batch -> WINDOW);
+        fixture.restart();
+        fixture.runMaintenance();
+        assertThat(fixture.table.getFiles()).hasSize(3);
+        assertThat(countFound(0, idCount, 1)).isEqualTo(idCount);
+        fixture.fileSystem.readCount = 0;
+
+        assertThat(countFound(idCount, idCount + 10_000, 1)).isZero();
+        assertThat(fixture.fileSystem.readCount).isBetween(1400L, 1900L);
+    }
+
     private void addBatches(int batchCount, int batchSize, IntToLongFunction stampOfBatch) {
         for (int batch = 0; batch < batchCount; batch++) {
             long stamp = stampOfBatch.applyAsLong(batch);
