@@ -42,6 +42,7 @@ public final class Payments {
                 .addOutput(results, Partitioning.SAME_AS_INPUT)
                 .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
                 .addInput(IMPORTS, InputMode.UNMERGED, task -> new ImportProcessor(task, seenIds))
+                .allowDryRuns()
                 .build();
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stores the stores that have no handler
  * @param deadLetterTopic the topic for bad records, or null if they halt their task
+ * @param allowsDryRuns see {@link ApplicationBuilder#allowDryRuns}
  */
 public record Application(
         List<InputBinding<?, ?>> inputs,
@@ -20,7 +21,19 @@ public record Application(
         List<StoreSpec> stores,
         List<TimerBinding<?>> timers,
         List<WindowBinding<?, ?>> windows,
-        @Nullable String deadLetterTopic) {
+        @Nullable String deadLetterTopic,
+        boolean allowsDryRuns) {
+
+    /** Describes an application without dry runs. */
+    public Application(
+            List<InputBinding<?, ?>> inputs,
+            List<OutputBinding> outputs,
+            List<StoreSpec> stores,
+            List<TimerBinding<?>> timers,
+            List<WindowBinding<?, ?>> windows,
+            @Nullable String deadLetterTopic) {
+        this(inputs, outputs, stores, timers, windows, deadLetterTopic, false);
+    }
     /** An input and the factory of its processors. */
     public record InputBinding<K, V>(
             Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {}

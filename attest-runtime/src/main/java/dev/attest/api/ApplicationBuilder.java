@@ -21,6 +21,7 @@ public final class ApplicationBuilder {
     private @Nullable String deadLetterTopic;
     private @Nullable String inputWithoutMode;
     private boolean hasRepartition;
+    private boolean allowsDryRuns;
 
     ApplicationBuilder() {}
 
@@ -102,6 +103,17 @@ public final class ApplicationBuilder {
     }
 
     /**
+     * Lets a new worker run the processors, handlers and Serdes on current input for a few seconds, and discard their
+     * writes and outputs. The JVM has then compiled them when the first task arrives, which shortens that task's stall.
+     * Call it only if they have no other side effects: a dry run sees each record many times, while its owner processes
+     * it too, and reads state that is not verified.
+     */
+    public ApplicationBuilder allowDryRuns() {
+        allowsDryRuns = true;
+        return this;
+    }
+
+    /**
      * Returns the application.
      *
      * @throws IllegalArgumentException if the topics do not fit together
@@ -129,7 +141,8 @@ public final class ApplicationBuilder {
                 List.copyOf(stores),
                 List.copyOf(timers),
                 List.copyOf(windows),
-                deadLetterTopic);
+                deadLetterTopic,
+                allowsDryRuns);
     }
 
     private void addDeclaration(String role, Topic<?, ?> topic) {

@@ -60,8 +60,13 @@ public final class ApplicationProgram implements Program {
     }
 
     @Override
+    public boolean allowsDryRuns() {
+        return application.allowsDryRuns();
+    }
+
+    @Override
     public Function<ExecutionContext, Execution> createWarmUp() {
-        return new WarmUpProgram(application, topics, stores);
+        return allowsDryRuns() ? this::startExecution : new WarmUpProgram(application, topics, stores);
     }
 
     /** Returns the typed view of {@code reader}, which holds the state at {@code commit}, or is empty if that is null. */

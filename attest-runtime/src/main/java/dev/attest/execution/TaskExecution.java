@@ -113,6 +113,16 @@ final class TaskExecution implements Execution {
     }
 
     @Override
+    public boolean isCaughtUp() {
+        for (InputRunner<?, ?> input : inputs) {
+            if (!input.getQueue().isCaughtUp()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
     public long getProcessedCount() {
         return processedCount;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,11 @@ public interface Log extends AutoCloseable {
 
     /** Initializes the session's transactional ID, which was never used before, exactly once. */
     CompletableFuture<TransactionWriter> openWriter(UUID sessionId);
+
+    /** Returns a function for a warm-up, which encodes records as a writer does and sends nothing. Not thread-safe. */
+    default Consumer<PackedRecords> createDiscardingEncoder() {
+        return records -> {};
+    }
 
     /**
      * Completes once the session can never commit again and its open transaction, if any, is decided. The markers can

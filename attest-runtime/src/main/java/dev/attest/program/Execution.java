@@ -34,6 +34,9 @@ public interface Execution extends AutoCloseable {
     /** Returns the number of input offsets between the staged positions and the last known log ends. */
     long getInputLag();
 
+    /** Returns whether every input has been fetched from, and has no lag. */
+    boolean isCaughtUp();
+
     /** Returns the number of records processed so far. */
     long getProcessedCount();
 

@@ -14,6 +14,9 @@ public interface Program {
     /** Starts one task on verified state. Calls no user code. */
     Execution startExecution(ExecutionContext context);
 
-    /** Returns a source of executions that use the stores and outputs, but never call user code. Not thread-safe. */
+    /** Returns whether user code may run on unverified state, with its effects discarded. */
+    boolean allowsDryRuns();
+
+    /** Returns a source of executions for dry runs. They call user code only if {@link #allowsDryRuns}. Not thread-safe. */
     Function<ExecutionContext, Execution> createWarmUp();
 }

@@ -71,6 +71,11 @@ final class ActiveTask implements Participant {
         return execution;
     }
 
+    /** Returns whether the task has processed the input that waited for its acquisition. */
+    boolean hasCaughtUp() {
+        return hasCaughtUp;
+    }
+
     /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
@@ -84,10 +89,12 @@ final class ActiveTask implements Participant {
             }
         }
         enlistStagedWork();
-        if (!hasCaughtUp && isEnlisted && execution.getInputLag() == 0) {
+        if (!hasCaughtUp && execution.isCaughtUp()) {
             // The input that waited for the acquisition sets the stall.
             hasCaughtUp = true;
-            host.getCommitter().requestCommit();
+            if (isEnlisted) {
+                host.getCommitter().requestCommit();
+            }
         }
         return true;
     }

@@ -157,11 +157,12 @@ public final class Task {
         WorkerId worker = context.ownership().worker();
         boolean isOwner = !isLeaving && control.isOwner(worker);
         boolean isPlaced = isOwner || (!isLeaving && control.isStandby(worker));
+        if (isOwner && !roles.isOwner()) {
+            host.getWarmUp().cancel();
+        }
         copy.setRole(roles.updateRole(isOwner, isPlaced, phase, host.getNowMs()));
         String sharedCause = Halt.findSharedCause(control, context);
-        if (isOwner) {
-            host.getWarmUp().cancel();
-        } else {
+        if (!isOwner) {
             reporter.markProgress();
         }
         if (!phase.holdsLease()) {
@@ -193,6 +194,9 @@ public final class Task {
     }
 
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
+        if (host.getWarmUp().advanceCopy(partition, host)) {
+            return phase;
+        }
         Follower follower = following.follower();
         long previousAppliedCount = follower.getAppliedCount();
         if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
@@ -221,7 +225,7 @@ public final class Task {
         if (following instanceof Standby) {
             return follower.getPosition() < 0 ? new Restoring(follower) : phase;
         }
-        if (isOwner || !follower.isCaughtUp() || !host.getWarmUp().poll(partition, copy.open(), host)) {
+        if (isOwner || !follower.isCaughtUp() || !host.getWarmUp().offerCopy(partition, copy.open(), host)) {
             return phase;
         }
         copy.finishRebuild();
@@ -317,6 +321,7 @@ public final class Task {
         } else {
             if (phase instanceof Following following) {
                 following.follower().close();
+                host.getWarmUp().releaseCopy(partition);
             }
             cancelHostRequests();
             return phase instanceof Halted ? phase : enterUnclaimed(fault, host);

@@ -1,81 +1,154 @@
 package dev.attest.task;
 
+import dev.attest.log.LogException;
+import dev.attest.log.PackedRecords;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
-import dev.attest.store.CommitPoint;
-import dev.attest.store.CommitRecord;
-import dev.attest.store.InputProgress;
 import dev.attest.store.TaskStore;
-import dev.attest.store.WriteBuffer;
-import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gets the processing path compiled before a thread that owns no task reports its first standby, so that a task that is
- * handed to it does not wait for the interpreter (journal/handover.md). A round calls no user code. It writes to a
- * write buffer that no session knows, and that the store drops like that of an ended session.
+ * handed to it does not wait for the interpreter or share its core with the compiler (journal/handover.md). One copy
+ * after another repeats {@linkplain DryRun dry runs} for a short time: of the application on the input after its last
+ * commit if the application allows that, and else of built-in code on generated records.
  */
 public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    private static final int MAX_ROUND_COUNT = 24;
 
-    /** A round this short shows that the code is compiled. */
-    private static final long COMPILED_ROUND_MS = 3;
+    /** A multiple of the invocation count at which the launcher lets the optimizing compiler start. */
+    private static final int MAX_RECORD_COUNT = 400_000;
 
-    private static final UUID NO_SESSION = new UUID(0, 0);
+    /** A run's size follows the input rate, so this shortens the warm-up of a lightly loaded application. */
+    private static final int MAX_RUN_COUNT = 400;
+
+    /** The compiler would optimize for the built-in processor if it ran for longer. */
+    private static final int MAX_GENERATED_RUN_COUNT = 24;
+
+    private static final long IDLE_TIMEOUT_MS = 1_000;
+    private static final long TIMEOUT_MS = 10_000;
+
+    /** How long a copy may stay behind its changelog for its runs. */
+    private static final long COPY_TIMEOUT_MS = 250;
+
+    /** A mean rate above this shows that the code was compiled before. */
+    private static final int COMPILED_RECORDS_PER_MS = 500;
+
+    /** The copy that has the dry runs until {@code deadlineMs}. */
+    private record Selection(int partition, TaskStore store, RecordedInput input, long deadlineMs) {}
 
     private final TaskContext context;
     private final Function<ExecutionContext, Execution> program;
-    private int remainingRoundCount = MAX_ROUND_COUNT;
+    private @Nullable Consumer<PackedRecords> encoder;
+    private @Nullable Selection selection;
+    private @Nullable DryRun run;
+    private int remainingRunCount;
+    private long idleDeadlineMs = Long.MAX_VALUE;
+    private long deadlineMs = Long.MAX_VALUE;
+    private long recordCount;
+    private long processingMs;
 
     public WarmUp(TaskContext context) {
         this.context = context;
         program = context.program().createWarmUp();
+        remainingRunCount = context.program().allowsDryRuns() ? MAX_RUN_COUNT : MAX_GENERATED_RUN_COUNT;
     }
 
     /** Ends the warm-up for good. */
     void cancel() {
-        remainingRoundCount = 0;
+        remainingRunCount = 0;
+        encoder = null;
+        clearSelection();
     }
 
-    /** Runs at most one round on {@code store}, which is complete, and returns whether its copy need not wait longer. */
-    boolean poll(int partition, TaskStore store, TaskHost host) {
-        CommitPoint last = store.getLastCommit();
-        if (remainingRoundCount == 0 || last == null || !store.prepareWriteBuffer()) {
+    /** Ends the use of this copy's store and input partitions, if any. */
+    void releaseCopy(int partition) {
+        if (selection != null && selection.partition() == partition) {
+            clearSelection();
+        }
+    }
+
+    /** Offers a caught-up copy for dry runs, and returns whether it need not wait longer. */
+    boolean offerCopy(int partition, TaskStore store, TaskHost host) {
+        if (remainingRunCount == 0 || store.getLastCommit() == null || !store.prepareWriteBuffer()) {
             return true;
         }
-        if (host.hasRestoreBudget()) {
-            long startMs = context.clock().getMonotonicMs();
-            try {
-                runRound(partition, store, last.header().progress(), host);
-                boolean isCompiled = context.clock().getMonotonicMs() - startMs <= COMPILED_ROUND_MS;
-                remainingRoundCount = isCompiled ? 0 : remainingRoundCount - 1;
-            } catch (ProcessingException e) {
-                LOGGER.debug("The warm-up ends early", e);
-                cancel();
-            }
+        if (selection == null) {
+            RecordedInput input =
+                    new RecordedInput(context.program().allowsDryRuns() ? host.getInputReader() : new GeneratedInput());
+            selection = new Selection(partition, store, input, host.getNowMs() + COPY_TIMEOUT_MS);
+            deadlineMs = Math.min(deadlineMs, host.getNowMs() + TIMEOUT_MS);
+            idleDeadlineMs = Math.min(idleDeadlineMs, host.getNowMs() + IDLE_TIMEOUT_MS);
             host.scheduleStep(0);
         }
-        return remainingRoundCount == 0;
+        return false;
     }
 
-    private void runRound(int partition, TaskStore store, InputProgress progress, TaskHost host) {
-        WriteBuffer buffer = store.openWriteBuffer(context.program().getStores());
-        try (Execution execution = program.apply(new ExecutionContext(
-                partition,
-                buffer,
-                progress,
-                new GeneratedInput(),
-                context.monitor().getDescription(),
-                context.clock(),
-                host::wake))) {
-            while (execution.processInput()) {}
-            host.chargeRestoreBudget(buffer.getOpenBytes());
-            CommitRecord record = buffer.seal(NO_SESSION, 0, execution.drain().progress());
-            record.encodeParts(context.monitor().getChangelog().maxRecordBytes());
+    /** Advances this copy's dry runs. Returns false if it has none, so that it may apply its changelog. */
+    boolean advanceCopy(int partition, TaskHost host) {
+        if (selection == null || selection.partition() != partition) {
+            return false;
         }
+        try {
+            if (host.hasReached(selection.deadlineMs())) {
+                clearSelection();
+            } else {
+                advanceRun(selection, host);
+            }
+        } catch (ProcessingException | LogException e) {
+            LOGGER.debug("The warm-up ends early", e);
+            cancel();
+        }
+        if (isComplete(host.getNowMs())) {
+            LOGGER.debug("The warm-up processed {} records in {} ms", recordCount, processingMs);
+            cancel();
+        }
+        if (run == null) {
+            host.scheduleStep(0);
+        }
+        return true;
+    }
+
+    private void advanceRun(Selection selected, TaskHost host) {
+        long startMs = context.clock().getMonotonicMs();
+        DryRun current = run != null
+                ? run
+                : new DryRun(selected.partition(), selected.store(), selected.input(), program, context, host);
+        run = current;
+        if (current.poll(host)) {
+            run = null;
+            finishRun(current);
+        }
+        if (current.getProcessedCount() > 0) {
+            idleDeadlineMs = host.getNowMs() + IDLE_TIMEOUT_MS;
+        }
+        processingMs += context.clock().getMonotonicMs() - startMs;
+    }
+
+    private void finishRun(DryRun finished) {
+        encoder = encoder != null ? encoder : context.log().createDiscardingEncoder();
+        finished.encodeRecords(encoder);
+        recordCount += finished.getProcessedCount();
+        remainingRunCount--;
+    }
+
+    private boolean isComplete(long nowMs) {
+        return remainingRunCount == 0
+                || recordCount >= MAX_RECORD_COUNT
+                || recordCount > COMPILED_RECORDS_PER_MS * processingMs
+                || nowMs >= Math.min(deadlineMs, idleDeadlineMs);
+    }
+
+    private void clearSelection() {
+        if (selection != null) {
+            selection.input().close();
+        }
+        selection = null;
+        run = null;
     }
 }

@@ -7,10 +7,12 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.PackedRecords;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.DiscardingEncoder;
 import dev.attest.log.kafka.protocol.OffsetLookup;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -128,6 +131,12 @@ public final class KafkaLog implements Log {
                                         settings.createWriterSettings(topics.getTransactionalId(sessionId)),
                                         topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE)),
                                 listTransactionalTopics()));
+    }
+
+    @Override
+    public Consumer<PackedRecords> createDiscardingEncoder() {
+        return new DiscardingEncoder(
+                String.valueOf(settings.createWriterSettings("").get("compression.type")));
     }
 
     @Override

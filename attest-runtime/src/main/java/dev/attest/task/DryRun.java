@@ -1,0 +1,78 @@
+package dev.attest.task;
+
+import dev.attest.commit.Participant;
+import dev.attest.log.PackedRecords;
+import dev.attest.program.Execution;
+import dev.attest.program.ExecutionContext;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.InputProgress;
+import dev.attest.store.TaskStore;
+import dev.attest.store.WriteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Processes recorded input once on a standby's store, and discards the effects. It writes to a write buffer that no
+ * session knows, and that the store drops like that of an ended session. The store must apply no commit meanwhile.
+ */
+final class DryRun {
+    private static final UUID NO_SESSION = new UUID(0, 0);
+
+    private final TopicPartition changelog;
+    private final TaskContext context;
+    private final WriteBuffer buffer;
+    private final Execution execution;
+
+    /** {@code store} is complete and has a commit. */
+    DryRun(
+            int partition,
+            TaskStore store,
+            RecordedInput input,
+            Function<ExecutionContext, Execution> program,
+            TaskContext context,
+            TaskHost host) {
+        this.context = context;
+        changelog = new TopicPartition(context.program().getTopics().getChangelog(), partition);
+        buffer = store.openWriteBuffer(context.program().getStores());
+        InputProgress progress =
+                Objects.requireNonNull(store.getLastCommit()).header().progress();
+        execution = program.apply(new ExecutionContext(
+                partition, buffer, progress, input, context.monitor().getDescription(), context.clock(), host::wake));
+    }
+
+    /** Processes input within the host's restore budget, and returns whether the run is complete. It needs a record. */
+    boolean poll(TaskHost host) {
+        while (host.hasRestoreBudget()) {
+            long previousBytes = getStagedBytes();
+            if (!execution.processInput()) {
+                return getProcessedCount() > 0;
+            }
+            host.chargeRestoreBudget(Math.max(1, getStagedBytes() - previousBytes));
+            if (getStagedBytes() >= context.settings().writeBufferBytes()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    long getProcessedCount() {
+        return execution.getProcessedCount();
+    }
+
+    /** Builds the records that a transaction would have, and passes them to {@code encoder}. */
+    void encodeRecords(Consumer<PackedRecords> encoder) {
+        Execution.Staged staged = execution.drain();
+        CommitRecord record = buffer.seal(NO_SESSION, 0, staged.progress());
+        int maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
+        encoder.accept(PackedRecords.concatenate(
+                List.of(staged.outputs(), Participant.encodeRecord(record, changelog, maxPartBytes))));
+    }
+
+    private long getStagedBytes() {
+        return buffer.getOpenBytes() + execution.getStagedOutputBytes();
+    }
+}
