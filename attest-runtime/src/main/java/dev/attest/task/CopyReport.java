@@ -21,6 +21,9 @@ public record CopyReport(
         boolean isBlocked,
         long processedCount,
         long diskBytes) {
+    /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
+    public static final long MAX_CAUGHT_UP_LAG = 200;
+
     public boolean isRebuilding() {
         return verdict != null && verdict.kind() == Verdict.Kind.REBUILD;
     }

@@ -1,6 +1,7 @@
 package dev.attest.cli.status;
 
 import dev.attest.cli.TextTable;
+import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import java.time.Duration;
@@ -36,14 +37,28 @@ final class StatusTable {
                 .sum();
         return String.format(
                 Locale.ROOT,
-                "%s: %d of %d tasks running on %d workers, input lag %,d%n%n%s%n%s",
+                "%s: %d of %d tasks running on %d workers, input lag %,d%s%n%n%s%n%s",
                 status.applicationId(),
                 status.countRunningTasks(),
                 status.tasks().size(),
                 status.workers().size(),
                 inputLag,
+                formatLaggingStandbys(status),
                 workers,
                 formatTasks(status.tasks()));
+    }
+
+    private static String formatLaggingStandbys(StatusView status) {
+        long count = status.tasks().stream()
+                .flatMap(task -> task.standbys().stream())
+                .filter(standby -> !isCaughtUp(standby))
+                .count();
+        return count == 0 ? "" : ", " + count + " standby(s) not caught up";
+    }
+
+    private static boolean isCaughtUp(TaskRow.Standby standby) {
+        return standby.phase().equals(PhaseName.STANDBY.name())
+                && standby.changelogLag() <= CopyReport.MAX_CAUGHT_UP_LAG;
     }
 
     private static String formatTasks(List<TaskRow> tasks) {
@@ -63,7 +78,7 @@ final class StatusTable {
     }
 
     private static String formatStandby(TaskRow.Standby standby) {
-        if (standby.phase().equals(PhaseName.STANDBY.name())) {
+        if (isCaughtUp(standby)) {
             return standby.worker();
         }
         return standby.worker() + " (" + standby.phase()

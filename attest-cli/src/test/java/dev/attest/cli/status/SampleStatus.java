@@ -46,8 +46,12 @@ final class SampleStatus {
                 createCopy(
                         worker, partition, PhaseName.RUNNING, 0, new Verdict(Verdict.Kind.REPLAY, "3 commits behind"));
         };
-        ClusterStatus.Copy standby =
-                createCopy(workers.get((partition + 1) % WORKER_COUNT), partition, PhaseName.STANDBY, 0, null);
+        ClusterStatus.Copy standby = createCopy(
+                workers.get((partition + 1) % WORKER_COUNT),
+                partition,
+                partition == 20 ? PhaseName.RESTORING : PhaseName.STANDBY,
+                partition == 21 ? 5_000 : 0,
+                null);
         return new ClusterStatus.Task(
                 partition, partition % 12, owner, List.of(standby), partition == 9 ? MARKUP + "\033[2J" : null);
     }

@@ -14,6 +14,7 @@ class StatusFormatTest {
                 .containsPattern("\nworker-0 +zone-0 +13 +12 +3 +1:02:05 +coordinator\n")
                 .containsPattern("\n5 +ACQUIRING 40% +worker-5 +5 +worker-6 +REBUILD +no manifest\n")
                 .containsPattern("\n13 +WORKER_DOWN ")
+                .contains(", 2 standby(s) not caught up\n", "worker-22 (STANDBY, lag 5000)")
                 .doesNotContain("\033");
     }
 

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One task's placement in a {@link Draft}. Only its methods change its workers. */
 final class DraftTask {
-    /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
-    static final long MAX_CAUGHT_UP_LAG = 200;
 
     /** The least that a restore counts against a worker's budget. */
     private static final long MIN_RESTORE_BYTES = 8L << 20;

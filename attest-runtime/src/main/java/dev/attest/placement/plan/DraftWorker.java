@@ -73,7 +73,7 @@ final class DraftWorker {
                 && switch (copy.phase()) {
                     // A worker that was cut off reports these until it learns of the fence.
                     case RUNNING, SUSPENDED -> this == task.owner || hasClaim(task);
-                    case STANDBY -> copy.changelogLag() <= DraftTask.MAX_CAUGHT_UP_LAG;
+                    case STANDBY -> copy.changelogLag() <= CopyReport.MAX_CAUGHT_UP_LAG;
                     case RESTORING, ACQUIRING, HALTED, CLOSED -> false;
                 };
     }

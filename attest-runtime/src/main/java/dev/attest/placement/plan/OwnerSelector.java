@@ -132,7 +132,7 @@ final class OwnerSelector {
         CopyReport copy = task.owner == null ? null : task.owner.getCopy(task);
         return copy != null
                 && copy.phase() == PhaseName.ACQUIRING
-                && (copy.changelogLag() > DraftTask.MAX_CAUGHT_UP_LAG || isRebuilding(copy));
+                && (copy.changelogLag() > CopyReport.MAX_CAUGHT_UP_LAG || isRebuilding(copy));
     }
 
     static boolean isRebuilding(@Nullable CopyReport copy) {
@@ -150,7 +150,7 @@ final class OwnerSelector {
         }
         CopyReport ownCopy = Objects.requireNonNull(owner.getCopy(task));
         long leadOffsets = best.getOffset(task) - owner.getOffset(task);
-        boolean isAhead = leadOffsets > Math.min(DraftTask.MAX_CAUGHT_UP_LAG, best.getOffset(task) / 2 + 2);
+        boolean isAhead = leadOffsets > Math.min(CopyReport.MAX_CAUGHT_UP_LAG, best.getOffset(task) / 2 + 2);
         boolean isSooner = best.isCaughtUp(task)
                 ? isRebuilding(ownCopy) || task.state.isAcquisitionOverdue()
                 : isRebuilding(ownCopy)

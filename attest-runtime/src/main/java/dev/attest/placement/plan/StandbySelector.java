@@ -1,5 +1,6 @@
 package dev.attest.placement.plan;
 
+import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,7 +34,7 @@ final class StandbySelector {
                 if (status == Member.Status.GONE
                         || status == Member.Status.STALLED
                         || worker.isBlocked(task)
-                        || (worker != task.target && worker.isRebuildStalled(task) && hasAlternative(task))) {
+                        || shouldAbandonRebuild(task, worker)) {
                     task.removeStandby(worker);
                 } else if (worker != task.target) {
                     removable.add(worker);
@@ -54,10 +55,13 @@ final class StandbySelector {
         }
     }
 
-    private boolean hasAlternative(DraftTask task) {
-        return workers.stream()
-                .anyMatch(worker ->
-                        !task.isPlacedOn(worker) && worker.canRun(task) && !worker.member.areRebuildsStalled());
+    private boolean shouldAbandonRebuild(DraftTask task, DraftWorker standby) {
+        return standby != task.target
+                && standby.member.areRebuildsStalled()
+                && standby.isBuildingStandby(task)
+                && workers.stream()
+                        .anyMatch(worker ->
+                                !task.isPlacedOn(worker) && worker.canRun(task) && !worker.member.areRebuildsStalled());
     }
 
     /** Uses a copy that a worker has retained instead of a standby that is missing or has more left to restore. */
@@ -82,7 +86,7 @@ final class StandbySelector {
     private void reuseCopy(DraftTask task, DraftWorker holder) {
         task.standbys.stream()
                 .filter(standby -> standby.isBuildingStandby(task)
-                        && holder.getOffset(task) - standby.getOffset(task) > DraftTask.MAX_CAUGHT_UP_LAG)
+                        && holder.getOffset(task) - standby.getOffset(task) > CopyReport.MAX_CAUGHT_UP_LAG)
                 .findFirst()
                 .ifPresent(task::removeStandby);
         if (task.standbys.size() < draft.state.standbyCount()) {

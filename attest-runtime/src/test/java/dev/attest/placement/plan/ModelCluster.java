@@ -29,6 +29,7 @@ final class ModelCluster {
         final String zone;
         final int threadCount;
         Member.Status status = Member.Status.AVAILABLE;
+        boolean areRebuildsStalled;
         final Map<Integer, CopyReport> copies = new TreeMap<>();
 
         Worker(WorkerId id, String zone, int threadCount) {
@@ -110,7 +111,7 @@ final class ModelCluster {
                         worker.zone,
                         worker.threadCount,
                         worker.status.isDead() ? Map.of() : worker.copies,
-                        false))
+                        worker.areRebuildsStalled))
                 .toList();
         List<TaskState> tasks = IntStream.range(0, placements.length)
                 .mapToObj(i -> new TaskState(

@@ -198,6 +198,17 @@ class PlannerTest {
         assertThat(cluster.listTasks(victim)).hasSize(4);
     }
 
+    /** A copy is closed for a moment between its release and its return as a standby. */
+    @Test
+    void keepsClosedStandbyOnWorkerThatCannotBuildCopies() {
+        ModelCluster cluster = startCluster(1, 3, 1, 1);
+        Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        standby.areRebuildsStalled = true;
+        standby.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, ModelCluster.END_OFFSET));
+
+        assertThat(cluster.applyPlan().placements()).isEmpty();
+    }
+
     @Test
     void movesTaskOffBlockedCopyForGood() {
         ModelCluster cluster = startCluster(2, 2, 1, 1);
