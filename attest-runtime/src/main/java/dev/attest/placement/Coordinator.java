@@ -160,9 +160,7 @@ final class Coordinator {
         boolean mayFollowOutage = detector.getLastOutageMs() > recentMs || detector.getObservedMs() < nowMs - recentMs;
         stalls.update(livePeers, hasBrokerFailed || mayFollowOutage, nowMs);
         // A coordinator that was cut off resumes if its last beacon arrives late, and has not seen its own failure.
-        if (namedPeers.stream().anyMatch(peer -> peer.isDead) || detector.getLastOutageMs() > recentMs) {
-            recovery.recordOutage(nowMs);
-        }
+        recovery.recordOutage(namedPeers.stream().anyMatch(peer -> peer.isDead) ? nowMs : detector.getLastOutageMs());
         recovery.update(livePeers, nowMs);
         List<Member> members = createMembers(namedPeers, nowMs);
         ClusterState.Start start = StartDetector.detectStart(context, detector, namedPeers, livePeers, nowMs);

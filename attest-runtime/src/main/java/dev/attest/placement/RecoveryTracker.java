@@ -27,18 +27,20 @@ final class RecoveryTracker {
     private long lastOutageMs = Long.MIN_VALUE / 2;
     private long lastCatchUpMs = Long.MIN_VALUE / 2;
 
-    /** Called while a control record names a dead worker, and when a task returns to its former owner. */
-    void recordOutage(long nowMs) {
-        lastOutageMs = nowMs;
-        lastCatchUpMs = nowMs;
+    /** Notes a time at which a placed worker was dead or cut off, or a task returned to its former owner. */
+    void recordOutage(long timeMs) {
+        lastOutageMs = Math.max(lastOutageMs, timeMs);
+        lastCatchUpMs = Math.max(lastCatchUpMs, timeMs);
     }
 
     void update(List<Peer> livePeers, long nowMs) {
-        if (nowMs - lastCatchUpMs >= MEASUREMENT_MS) {
+        if (nowMs - lastCatchUpMs >= COPY_DELAY_MS) {
             return;
         }
         hasLargeCopy = hasCopy(livePeers, copy -> copy.diskBytes() > MAX_SMALL_COPY_BYTES);
-        if (nowMs - lastOutageMs < LoadTracker.MAX_CATCH_UP_MS && hasCopy(livePeers, RecoveryTracker::isCatchingUp)) {
+        if (nowMs - lastCatchUpMs < MEASUREMENT_MS
+                && nowMs - lastOutageMs < LoadTracker.MAX_CATCH_UP_MS
+                && hasCopy(livePeers, RecoveryTracker::isCatchingUp)) {
             lastCatchUpMs = nowMs;
         }
     }

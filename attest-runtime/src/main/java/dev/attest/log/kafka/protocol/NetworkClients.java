@@ -1,5 +1,9 @@
 package dev.attest.log.kafka.protocol;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
@@ -45,7 +49,15 @@ final class NetworkClients {
                 /* recordTimePerConnection= */ false,
                 ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
                 new ReceiveBuffers(),
-                logContext);
+                logContext) {
+            @Override
+            protected boolean doConnect(SocketChannel channel, InetSocketAddress address) throws IOException {
+                // Otherwise the kernel delivers a request that has timed out, such as a beacon, long after a partition
+                // heals.
+                channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+                return super.doConnect(channel, address);
+            }
+        };
     }
 
     static NetworkClient createClient(
