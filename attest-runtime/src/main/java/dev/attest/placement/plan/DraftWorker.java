@@ -83,10 +83,12 @@ final class DraftWorker {
                 .anyMatch(claim -> claim.value().worker().equals(member.id()));
     }
 
-    /** Returns whether it cannot build copies and may need to for {@code task}. A closed copy can be incomplete. */
+    /** Returns whether it cannot build copies and may need to for {@code task}. A retained copy can be incomplete. */
     boolean isRebuildStalled(DraftTask task) {
         return member.areRebuildsStalled()
-                && (getOffset(task) < 0 || isBuildingStandby(task) || hasPhase(task, PhaseName.CLOSED));
+                && (getOffset(task) < 0
+                        || isBuildingStandby(task)
+                        || (hasPhase(task, PhaseName.CLOSED) && !task.isPlacedOn(this)));
     }
 
     boolean isBuildingStandby(DraftTask task) {

@@ -75,8 +75,7 @@ final class StandbySelector {
                     .filter(holder -> !task.isPlacedOn(holder)
                             && holder.canRun(task)
                             && holder.getOffset(task) >= 0
-                            // Its copy can be the one that it failed to complete.
-                            && !holder.member.areRebuildsStalled()
+                            && !holder.isRebuildStalled(task)
                             && !(draft.hasZones() && holder.sharesZone(owner)))
                     .max(Comparator.comparingLong(holder -> holder.getOffset(task)))
                     .ifPresent(holder -> reuseCopy(task, holder));
