@@ -130,7 +130,8 @@ public final class Committer implements AutoCloseable {
             }
             return false;
         }
-        if (!isFull() && !isCommitDue(current)) {
+        boolean wasFull = isFull();
+        if (!wasFull && !isCommitDue(current)) {
             return false;
         }
         preparation = null;
@@ -141,7 +142,8 @@ public final class Committer implements AutoCloseable {
         if (transaction != null) {
             stalledSinceMs = Math.min(stalledSinceMs, nowMs);
         }
-        return true;
+        // A task that waits for its seal suspends the deferral.
+        return wasFull || !deferral.isDeferred();
     }
 
     /** When Kafka is slow, input that arrives during the wait for it still joins, for at most one more interval. */

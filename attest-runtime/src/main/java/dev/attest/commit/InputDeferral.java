@@ -1,6 +1,7 @@
 package dev.attest.commit;
 
 import dev.attest.log.LogReader;
+import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -62,11 +63,13 @@ public final class InputDeferral {
             delayMs += scheduling.getNowMs() - stepStartMs;
         } else if (!hasProcessedInStep && isFetchedBeforeStep) {
             finishWait();
-            scheduling.scheduleStep(0);
+            if (averageDelayMs > MAX_AVERAGE_DELAY_MS) {
+                scheduling.scheduleStep(0);
+            }
         }
     }
 
-    /** Fetches the deferred input now, and returns to periodic fetches for the next commits. */
+    /** Fetches the deferred input now, and returns to periodic fetches for the next commits. A step follows the wait. */
     public void suspend() {
         averageDelayMs = Math.max(averageDelayMs, SUSPENDED_DELAY_MS);
         if (fetch != null && scheduling.getNowMs() < fetchAtMs) {
@@ -85,9 +88,6 @@ public final class InputDeferral {
     /** Returns the time of the commit after the one that starts now, and defers the input until then if that is quick. */
     long scheduleNextCommit() {
         long nowMs = scheduling.getNowMs();
-        // The wait for the input does not lengthen the period.
-        long waitedMs = isDeferred ? Math.max(0, Math.min(nowMs - fetchAtMs, delayMs)) : 0;
-        long nextCommitMs = nowMs + intervalMs - Math.min(waitedMs, intervalMs / 2);
         averageDelayMs += SMOOTHING_FACTOR * (delayMs - averageDelayMs);
         delayMs = 0;
         isDeferred = nowMs >= fetchAtMs
@@ -96,10 +96,15 @@ public final class InputDeferral {
                 && intervalMs <= MAX_INTERVAL_MS;
         fetch = null;
         isFetchedBeforeStep = false;
-        if (isDeferred) {
-            scheduleFetch(nextCommitMs);
+        if (!isDeferred) {
+            return nowMs + intervalMs;
         }
-        return nextCommitMs;
+        scheduleFetch(Clock.computeNextTickMs(nowMs, intervalMs));
+        return fetchAtMs;
+    }
+
+    boolean isDeferred() {
+        return isDeferred;
     }
 
     private void scheduleFetch(long timeMs) {

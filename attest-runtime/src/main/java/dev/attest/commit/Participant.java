@@ -2,6 +2,7 @@ package dev.attest.commit;
 
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -19,9 +20,11 @@ public interface Participant {
     /** Returns the changelog records that carry {@code record}. */
     static List<ProducerRecord<byte[], byte[]>> encodeRecord(
             CommitRecord record, TopicPartition changelog, int maxPartBytes) {
-        return record.encodeParts(maxPartBytes).stream()
-                .map(part -> new ProducerRecord<byte[], byte[]>(changelog.topic(), changelog.partition(), null, part))
-                .toList();
+        List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>(1);
+        for (byte[] part : record.encodeParts(maxPartBytes)) {
+            parts.add(new ProducerRecord<>(changelog.topic(), changelog.partition(), null, part));
+        }
+        return parts;
     }
 
     /** Takes what the task has staged, or returns null if it has nothing that may be committed. */

@@ -32,11 +32,13 @@ final class Transaction {
         List<Member> members = new ArrayList<>();
         List<Collection<ProducerRecord<byte[], byte[]>>> outputs = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
+        int outputCount = 0;
         for (Participant participant : participants) {
             Participant.Share share = participant.seal();
             if (share != null) {
                 members.add(new Member(participant, share.record(), parts.size()));
                 outputs.add(share.outputs());
+                outputCount += share.outputs().size();
                 parts.addAll(share.parts());
             }
         }
@@ -45,7 +47,7 @@ final class Transaction {
                 : new Transaction(
                         members,
                         scheduling.watch(session.commit(PackedRecords.concatenate(outputs), parts)),
-                        outputs.stream().mapToInt(Collection::size).sum(),
+                        outputCount,
                         scheduling.getNowMs());
     }
 

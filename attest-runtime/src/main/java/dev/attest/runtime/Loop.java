@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** An actor that collects its deadlines during each step. */
 public abstract class Loop implements Actor, Scheduling {
-    private static final long MAX_DELAY_MS = 100;
+    protected static final long MAX_DELAY_MS = 100;
 
     private final Clock clock;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();

@@ -195,8 +195,8 @@ final class ActiveTask implements Participant {
                 store.apply(record);
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
+                    store.runMaintenance(host.getNowMs());
                 }
-                store.runMaintenance(host.getNowMs());
             }
         } catch (StoreException e) {
             failStore(e);

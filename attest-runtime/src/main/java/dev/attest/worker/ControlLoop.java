@@ -11,6 +11,7 @@ import dev.attest.placement.PlacementActor;
 import dev.attest.placement.PlacementContext;
 import dev.attest.placement.WorkerReport;
 import dev.attest.program.Program;
+import dev.attest.runtime.Clock;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
@@ -133,6 +134,7 @@ final class ControlLoop extends Loop {
 
     @Override
     protected void runStep() {
+        scheduleStep(Clock.computeNextTickMs(getNowMs(), MAX_DELAY_MS) - getNowMs());
         control.poll(partition -> {
             if (hasJoined
                     && !isClosing

@@ -126,7 +126,12 @@ final class TaskLoop extends Loop implements TaskHost {
     }
 
     private boolean hasRunningTask() {
-        return slots.stream().anyMatch(slot -> slot.getTask().isRunning());
+        for (TaskSlot slot : slots) {
+            if (slot.getTask().isRunning()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean hasTaskToCommit() {

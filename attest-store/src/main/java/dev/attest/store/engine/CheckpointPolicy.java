@@ -45,6 +45,11 @@ final class CheckpointPolicy implements AutoCloseable {
         isRequested = changelogBytes > 0;
     }
 
+    /** Returns whether a checkpoint follows within the checkpoint interval. */
+    boolean isPending() {
+        return changelogBytes > 0;
+    }
+
     boolean isDue(long nowMs, boolean isComplete) {
         if (changelogBytes == 0) {
             return false;

@@ -24,6 +24,8 @@ final class Maintenance {
     /** Without jobs, only the scrubber's timer and the memory that other tasks use can create work. */
     private static final long IDLE_CHECK_INTERVAL_MS = 1_000;
 
+    private static final int SMALL_MERGE_DIVISOR = 8;
+
     /** The stores as of the commit that the files hold. */
     private record Checkpoint(AppliedRange range, List<TaskState.Store> stores) {}
 
@@ -227,12 +229,17 @@ final class Maintenance {
         }
         // A merge replaces files that a load can be reading.
         if (merge != null && load == null && installJob(merge)) {
+            isChanged |= !canAwaitCheckpoint(merge.tableJobs().get(0));
             merge = null;
-            isChanged = true;
         }
         if (isChanged) {
             publisher.stageManifest(describeFiles(Objects.requireNonNull(flushed)));
         }
+    }
+
+    /** A manifest of its own would cost a small merge more than the merge itself. A crash only repeats the merge. */
+    private boolean canAwaitCheckpoint(TableJob mergeJob) {
+        return policy.isPending() && mergeJob.getCostBytes() <= shared.options().memtableBytes() / SMALL_MERGE_DIVISOR;
     }
 
     private boolean installJob(RunningJob running) {

@@ -38,6 +38,9 @@ final class BrokerFetcher {
     /** A broker has few session slots, and a request for fewer partitions is small anyway. */
     private static final int MIN_SESSION_PARTITIONS = 8;
 
+    /** Most partitions of a deferred fetch have new records, so a session would omit few of them. */
+    private static final int MIN_DEFERRED_SESSION_PARTITIONS = 64;
+
     private enum FetchKind {
         BACKLOG(0),
         DEFERRED_INPUT(0),
@@ -178,8 +181,8 @@ final class BrokerFetcher {
         }
         FetchRequest.Builder request;
         int waitMs = kind.waitMs;
-        boolean usesSession = (kind == FetchKind.LONG_POLL || kind == FetchKind.DEFERRED_INPUT)
-                && demands.size() >= MIN_SESSION_PARTITIONS;
+        boolean usesSession = (kind == FetchKind.LONG_POLL && demands.size() >= MIN_SESSION_PARTITIONS)
+                || (kind == FetchKind.DEFERRED_INPUT && demands.size() >= MIN_DEFERRED_SESSION_PARTITIONS);
         if (usesSession) {
             FetchSessionHandler.Builder builder = session.newBuilder(partitions.size(), false);
             partitions.forEach(builder::add);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,8 @@ public final class FetchQueues {
     private final RecordDecoder decoder =
             new RecordDecoder(Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8));
     private final Map<TopicPartition, QueueCursor> cursors = new LinkedHashMap<>();
+    private final Queue<Runnable> heldWakeups = new ArrayDeque<>();
+    private boolean areWakeupsHeld;
     private long totalBytes;
     private long shareBytes;
     private @Nullable LogException readerError;
@@ -84,6 +87,18 @@ public final class FetchQueues {
             readerError = error;
         }
         listCursors().forEach(cursor -> cursor.fail(error));
+    }
+
+    /** Delays the wakeups of responses until {@link #releaseWakeups}. Only the fetch thread calls both. */
+    void holdWakeups() {
+        areWakeupsHeld = true;
+    }
+
+    void releaseWakeups() {
+        areWakeupsHeld = false;
+        for (Runnable wakeup = heldWakeups.poll(); wakeup != null; wakeup = heldWakeups.poll()) {
+            wakeup.run();
+        }
     }
 
     synchronized List<QueueCursor> listCursors() {
@@ -239,6 +254,10 @@ public final class FetchQueues {
                     needsPoll = true;
                 }
                 endOffset = lastStableOffset;
+                if (areWakeupsHeld) {
+                    heldWakeups.add(wakeup);
+                    return;
+                }
             }
             wakeup.run();
         }

@@ -56,9 +56,16 @@ public final class Fetcher implements AutoCloseable {
     public void runStep() throws InterruptedException {
         long nowMs = BrokerConnections.getNowMs();
         try {
-            connections.poll(Math.max(0, sendDueRequests(nowMs) - nowMs));
+            long deadlineMs = sendDueRequests(nowMs);
+            queues.releaseWakeups();
+            connections.poll(Math.max(0, deadlineMs - nowMs));
         } catch (KafkaException e) {
+            queues.releaseWakeups();
             failCursors(e);
+        }
+        if (!endedDeferral.completion().isDone()) {
+            // On one core, the caller would otherwise step all its tasks after the first partition of a response.
+            queues.holdWakeups();
         }
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();

@@ -5,6 +5,7 @@ import dev.attest.log.PositionLostException;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.TopicIndex;
 import dev.attest.store.InputPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +17,6 @@ import java.util.function.Function;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -28,8 +28,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /** Decides what each partition's part of a response means for its cursor: batches, a retry or a failure. */
 final class ResponseHandler {
-    private record TopicIndex(Uuid topicId, int partition) {}
-
     private final BrokerConnections connections;
     private final BatchFilter filter = new BatchFilter();
     private long serviceCount;

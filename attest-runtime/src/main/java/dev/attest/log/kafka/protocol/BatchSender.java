@@ -31,8 +31,6 @@ final class BatchSender {
 
     private static final long POLL_TIMEOUT_MS = 50;
 
-    private record TopicIndex(Uuid topicId, int partition) {}
-
     private record Exchange(Map<TopicIndex, PartitionWrite> writes, ClientResponse response) {}
 
     private final BrokerConnections connections;

@@ -18,9 +18,11 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -237,6 +239,23 @@ public final class BrokerConnections implements AutoCloseable {
                     handler.onComplete(response);
                 }),
                 nowMs);
+        writeRequest(broker.idString());
+    }
+
+    /** Saves the poll in which the selector would find that the socket is writable. It writes any remainder. */
+    private void writeRequest(String connectionId) {
+        KafkaChannel channel = selector.channel(connectionId);
+        try {
+            if (channel != null
+                    && channel.hasSend()
+                    && channel.ready()
+                    && !channel.maybeBeginClientReauthentication(System::nanoTime)) {
+                channel.write();
+                channel.maybeCompleteSend();
+            }
+        } catch (IOException | AuthenticationException e) {
+            client.disconnect(connectionId);
+        }
     }
 
     /**

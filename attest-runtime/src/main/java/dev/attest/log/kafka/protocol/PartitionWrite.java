@@ -23,7 +23,8 @@ final class PartitionWrite {
 
     PartitionWrite(TopicPartition partition, List<BatchEncoder.Batch> batches) {
         this.partition = partition;
-        recordCount = batches.stream().mapToInt(BatchEncoder.Batch::recordCount).sum();
+        BatchEncoder.Batch last = batches.get(batches.size() - 1);
+        recordCount = last.baseSequence() + last.recordCount();
         unacknowledged = new ArrayDeque<>(batches);
     }
 

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
@@ -98,10 +97,11 @@ public final class TransactionalProducer implements AutoCloseable {
         epoch = coordinator.commit(current);
         replicationNanos = System.nanoTime() - startNanos;
         addedPartitions.clear();
-        return new Offsets(
-                findLastOffsets(changelogRecords, writes),
-                writes.values().stream()
-                        .collect(Collectors.toMap(write -> write.partition, write -> write.getOffset(0))));
+        Map<TopicPartition, Long> partitionOffsets = new HashMap<>(2 * writes.size());
+        for (PartitionWrite write : writes.values()) {
+            partitionOffsets.put(write.partition, write.getOffset(0));
+        }
+        return new Offsets(findLastOffsets(changelogRecords, writes), partitionOffsets);
     }
 
     @Override
