@@ -144,7 +144,7 @@ The last row's pauses reached 97 ms, probably because promotion touched 2 GB of 
   That is the gap in a retry storm.
 - Reading a group's missing totals in one parallel batch gave 116,000 events/s against 132,000 without, in one pair with
   9 million merchants and the state files dropped from the page cache in a loop. Files that small are probably cached again
-  at once, so this does not test totals larger than memory. The patch is in `experiments/batched-totals/`.
+  at once, so this does not test totals larger than memory. [Large state](large-state.md) has that test.
 - Batches of a topic that did not shrink by a tenth now suspend its compression for eight times their size. With
   128-character IDs the library took 380 ns per event, presumably on the changelog. The gain was not measured.
 - At 2,500 events/s a worker used 0.16 cores in its first minute: tasks 0.034, commits 0.029, compilers 0.026, fetches

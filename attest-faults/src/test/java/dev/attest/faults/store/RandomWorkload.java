@@ -82,6 +82,8 @@ final class RandomWorkload {
         int choice = random.nextInt(100);
         if (choice % 7 == 0) {
             entries.keySet().stream().limit(choice).forEach(announced -> store.prefetch(ModelState.encode(announced)));
+            // This one can be absent or deleted, and announced twice.
+            store.prefetch(ModelState.encode(key));
         }
         if (choice < 25) {
             String value = Long.toString(random.nextLong(1000))

@@ -126,7 +126,7 @@ class StoreLifecycleTest {
         }
     }
 
-    private static void commit(TaskStore store, WriteBuffer buffer) {
+    static void commit(TaskStore store, WriteBuffer buffer) {
         CommitRecord record = buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL);
         store.apply(new CommittedRecord(record, record.getHeader().sequence()));
     }

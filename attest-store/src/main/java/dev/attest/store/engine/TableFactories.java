@@ -24,7 +24,7 @@ final class TableFactories implements AutoCloseable {
     TableFactories(FileSystem fileSystem, StoreOptions options, SharedMemory memory, long seed) {
 
         this.options = options;
-        keyValueFactory = KeyValueTable.createFactory(seed);
+        keyValueFactory = KeyValueTable.createFactory(fileSystem, seed);
         windowedSetFactory = new WindowedSetFactory(fileSystem);
         indexMemory = memory.indexes().openAccount();
         cacheMemory = memory.caches().openAccount();

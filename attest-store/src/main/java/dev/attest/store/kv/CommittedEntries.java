@@ -2,6 +2,7 @@ package dev.attest.store.kv;
 
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.JobContext;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableContext;
@@ -36,9 +37,9 @@ final class CommittedEntries implements KeyValueReader {
     private KeyOrder order = new KeyOrder(log, flushedEnd);
     private long accountedBytes;
 
-    CommittedEntries(TableContext context, long seed) {
+    CommittedEntries(TableContext context, FileSystem fileSystem, long seed) {
         index = new VersionIndex(log, seed);
-        runs = new RunList(context);
+        runs = new RunList(context, fileSystem);
         memory = context.cacheMemory();
     }
 

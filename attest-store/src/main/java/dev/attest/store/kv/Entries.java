@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The entry encoding of runs and commit records: key length, value length + 1 (0 for a tombstone), key, value. */
@@ -28,6 +29,24 @@ final class Entries {
     /** Reads the value that follows a key. {@code valueTag} is the second length of the entry. */
     static byte @Nullable [] readValue(ByteReader input, int valueTag) {
         return valueTag == 0 ? null : input.readBytes(valueTag - 1);
+    }
+
+    /** Moves {@code entries}, which are in key order, before the first one at or above {@code key}, and returns that position. */
+    static int skipBelow(ByteReader entries, byte[] key) {
+        int position = entries.getPosition();
+        int end = position + entries.getRemaining();
+        while (position < end) {
+            int keyLength = entries.readVarInt();
+            int valueTag = entries.readVarInt();
+            int keyStart = entries.skip(keyLength);
+            if (Arrays.compareUnsigned(entries.getArray(), keyStart, keyStart + keyLength, key, 0, key.length) >= 0) {
+                break;
+            }
+            entries.skip(Math.max(0, valueTag - 1));
+            position = entries.getPosition();
+        }
+        entries.setRange(position, end);
+        return position;
     }
 
     static long hashKey(byte[] key) {

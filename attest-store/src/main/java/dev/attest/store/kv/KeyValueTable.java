@@ -8,6 +8,7 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.JobContext;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableCommit;
@@ -43,22 +44,22 @@ public final class KeyValueTable implements Table {
     private int sweptBytes;
     private boolean wasOwner;
 
-    private KeyValueTable(TableContext context, long seed) {
+    private KeyValueTable(TableContext context, FileSystem fileSystem, long seed) {
         this.context = context;
-        committed = new CommittedEntries(context, seed);
+        committed = new CommittedEntries(context, fileSystem, seed);
     }
 
     /** Returns a factory whose hash tables depend on {@code seed}, so that no fixed set of keys collides. */
-    public static Factory createFactory(long seed) {
+    public static Factory createFactory(FileSystem fileSystem, long seed) {
         return new Factory() {
             @Override
             public Table createTable(TableContext context) {
-                return new KeyValueTable(context, seed);
+                return new KeyValueTable(context, fileSystem, seed);
             }
 
             @Override
             public Table openTable(TableContext context, ByteReader section, List<BlockFile> files) {
-                KeyValueTable table = new KeyValueTable(context, seed);
+                KeyValueTable table = new KeyValueTable(context, fileSystem, seed);
                 table.readManifest(section, files);
                 return table;
             }

@@ -57,6 +57,10 @@ final class RangeIndex {
         return low;
     }
 
+    int getLength(int index) {
+        return lengths[index];
+    }
+
     ByteReader readPart(BlockFile file, int index, byte[] buffer) {
         return file.read(positions[index], lengths[index], buffer);
     }

@@ -2,11 +2,13 @@ package dev.attest.store.kv;
 
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.JobContext;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of one store, newest first, and the policy that merges them. */
@@ -16,8 +18,10 @@ final class RunList {
 
     private final List<RunReader> readers = new ArrayList<>();
     private final TableContext context;
+    private final FileSystem fileSystem;
 
-    RunList(TableContext context) {
+    RunList(TableContext context, FileSystem fileSystem) {
+        this.fileSystem = fileSystem;
         this.context = context;
     }
 
@@ -45,6 +49,41 @@ final class RunList {
         for (RunReader reader : readers) {
             if (reader.findEntry(key, keyHash)) {
                 return reader.getValue();
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Looks up {@code keys} with reads that overlap when the disk is slow, and passes each value, or null for an absent
+     * key, to {@code consumer}. It omits the keys that {@link #findValue} serves better or must decide: those with a
+     * large value, in the chunk of their predecessor, or with a false positive of a filter.
+     */
+    void findValues(List<byte[]> keys, BiConsumer<byte[], byte @Nullable []> consumer) {
+        List<ChunkLookup> lookups = new ArrayList<>();
+        for (byte[] key : keys) {
+            ChunkLookup lookup = locateKey(key);
+            if (lookup == null) {
+                consumer.accept(key, null);
+            } else if (lookup.isSmall()
+                    && (lookups.isEmpty() || !lookup.hasSameChunk(lookups.get(lookups.size() - 1)))) {
+                lookups.add(lookup);
+            }
+        }
+        fileSystem.runReads(lookups.size(), index -> lookups.get(index).searchChunk());
+        for (ChunkLookup lookup : lookups) {
+            if (lookup.isFound) {
+                consumer.accept(lookup.key, lookup.value);
+            }
+        }
+    }
+
+    private @Nullable ChunkLookup locateKey(byte[] key) {
+        long keyHash = Entries.hashKey(key);
+        for (RunReader reader : readers) {
+            ChunkLookup lookup = reader.locateKey(key, keyHash);
+            if (lookup != null) {
+                return lookup;
             }
         }
         return null;

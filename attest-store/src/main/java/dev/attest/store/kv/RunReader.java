@@ -49,6 +49,16 @@ final class RunReader extends EntryCursor {
         return chunk.getRemaining() > 0 && advance() && Arrays.equals(getKey(), key);
     }
 
+    /** Returns the only chunk that can hold {@code key}, without reading it, or null if the filter excludes the key. */
+    @Nullable
+    ChunkLookup locateKey(byte[] key, long keyHash) {
+        Run.Page selected = selectPage(run.getTopIndex().findPart(key));
+        return selected.filter().mayContain(keyHash)
+                ? new ChunkLookup(
+                        run.getFile(), selected.chunks(), selected.chunks().findPart(key), key)
+                : null;
+    }
+
     /** Moves before the first entry at or above {@code key}. */
     RunReader seek(byte[] key) {
         selectPage(run.getTopIndex().findPart(key));
@@ -108,17 +118,7 @@ final class RunReader extends EntryCursor {
         }
         int position = seekKey != null && Arrays.compareUnsigned(seekKey, key) <= 0 ? seekPosition : chunkStart;
         chunk.setRange(position, chunkEnd);
-        while (position < chunkEnd) {
-            int keyLength = chunk.readVarInt();
-            int valueTag = chunk.readVarInt();
-            int keyStart = chunk.skip(keyLength);
-            if (Arrays.compareUnsigned(chunk.getArray(), keyStart, keyStart + keyLength, key, 0, key.length) >= 0) {
-                break;
-            }
-            chunk.skip(Math.max(0, valueTag - 1));
-            position = chunk.getPosition();
-        }
-        chunk.setRange(position, chunkEnd);
+        position = Entries.skipBelow(chunk, key);
         seekKey = key.clone();
         seekPosition = position;
     }

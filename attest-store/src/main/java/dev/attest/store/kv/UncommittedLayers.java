@@ -52,7 +52,7 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     @Override
     public void prefetch(byte[] key) {
-        prefetcher.announceKey(Entries.hashKey(key));
+        prefetcher.announceKey(key);
     }
 
     @Override
@@ -163,23 +163,41 @@ final class UncommittedLayers implements KeyValueBuffer {
     /** Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary. */
     private void loadVersion(byte[] key) {
         requireOpen();
-        prefetcher.prepareLookup();
+        List<byte[]> missingKeys = prefetcher.prepareLookup();
+        if (!missingKeys.isEmpty()) {
+            loadBatch(missingKeys);
+        }
         long keyHash = Entries.hashKey(key);
         long address = committed.index.findVersion(key, 0, key.length, keyHash);
         if (address == VersionLog.NONE) {
-            byte[] value = committed.runs.findValue(key, keyHash);
-            address = log.appendVersion(
-                    key,
-                    0,
-                    key.length,
-                    value == null ? -1 : value.length,
-                    VersionLog.CLEAN | (value == null ? VersionLog.NEW : 0),
-                    VersionLog.NONE);
-            log.setValue(address, value == null ? Bytes.EMPTY : value, 0);
-            committed.index.replaceVersion(keyHash, VersionLog.NONE, address);
+            address = cacheValue(key, keyHash, committed.runs.findValue(key, keyHash));
         }
         lastAddress = address;
         lastKeyHash = keyHash;
+    }
+
+    private void loadBatch(List<byte[]> keys) {
+        committed.runs.findValues(keys, (key, value) -> {
+            long keyHash = Entries.hashKey(key);
+            // A version in memory is at least as new as that of the runs.
+            if (committed.index.findVersion(key, 0, key.length, keyHash) == VersionLog.NONE) {
+                cacheValue(key, keyHash, value);
+            }
+        });
+    }
+
+    /** Adds what the runs hold for {@code key}, which has no version in memory, and returns its address. */
+    private long cacheValue(byte[] key, long keyHash, byte @Nullable [] value) {
+        long address = log.appendVersion(
+                key,
+                0,
+                key.length,
+                value == null ? -1 : value.length,
+                VersionLog.CLEAN | (value == null ? VersionLog.NEW : 0),
+                VersionLog.NONE);
+        log.setValue(address, value == null ? Bytes.EMPTY : value, 0);
+        committed.index.replaceVersion(keyHash, VersionLog.NONE, address);
+        return address;
     }
 
     private boolean isInEmptyRange(byte[] key) {

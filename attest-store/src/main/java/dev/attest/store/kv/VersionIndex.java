@@ -15,6 +15,9 @@ final class VersionIndex {
     private int usedCount;
     private long base;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
+    private long loadedSum;
+
     VersionIndex(VersionLog log, long seed) {
         this.log = log;
         multiplier = seed | 1;
@@ -42,9 +45,10 @@ final class VersionIndex {
      * Loads the slots and the versions of some keys into the CPU cache, and overwrites their hashes. No load or branch of
      * the first and the last loop depends on a loaded value, so their cache misses overlap.
      *
-     * @return a sum of loaded values, which the caller must store
+     * @param missingPositions receives the positions in {@code keyHashes} of nearly all keys that are not in memory
+     * @return the number of those positions
      */
-    long loadVersions(long[] keyHashes, int from, int to) {
+    int loadVersions(long[] keyHashes, int from, int to, int[] missingPositions) {
         long sum = 0;
         for (int position = from; position < to; position++) {
             sum += slots[computeFirstIndex(computeTag(keyHashes[position]))];
@@ -58,12 +62,15 @@ final class VersionIndex {
             }
             if (isLive(slots[index])) {
                 keyHashes[foundEnd++] = base + (slots[index] & ADDRESS_MASK);
+            } else {
+                missingPositions[position - foundEnd] = position;
             }
         }
         for (int position = from; position < foundEnd; position++) {
             sum += log.loadVersionStart(keyHashes[position]);
         }
-        return sum;
+        loadedSum = sum;
+        return to - foundEnd;
     }
 
     /** Changes the result of {@link #findVersion} from {@code current} to {@code next}; either can be none. */

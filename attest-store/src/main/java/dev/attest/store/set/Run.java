@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable file of entries, with the parts of it that are in memory. Creating it reads nothing. Thread-safe. */
 final class Run {
+    /** With this many words in memory, too few candidates fail the filter on disk to repay reading it. */
+    private static final int SUFFICIENT_WORD_COUNT = BloomFilter.WORDS_PER_LINE - 1;
+
     private static final ThreadLocal<byte[]> BLOCK =
             ThreadLocal.withInitial(() -> new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES]);
 
@@ -67,7 +70,7 @@ final class Run {
     long findStamp(PairBatch pairs, int pairIndex) {
         byte[] block = BLOCK.get();
         long hash = pairs.getHashes()[pairIndex];
-        if (getFilterWordCount() < BloomFilter.WORDS_PER_LINE && !BloomFilter.mayContain(file, layout, hash, block)) {
+        if (getFilterWordCount() < SUFFICIENT_WORD_COUNT && !BloomFilter.mayContain(file, layout, hash, block)) {
             return SetState.NO_STAMP;
         }
         RunIndex blocks = loadIndex();

@@ -1,0 +1,58 @@
+package dev.attest.faults.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.WriteBuffer;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Announced keys are read from the runs in batches, with the answers of single reads. */
+class KeyValuePrefetchTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<String, String> expected = new HashMap<>();
+
+    /** Each process starts with an empty cache and adds a run. There are enough keys for false positives of its filter. */
+    @ParameterizedTest
+    @ValueSource(longs = {4 << 10, 64 << 20})
+    void announcedKeysHaveTheirLatestValues(long budgetBytes) {
+        SimulatedDisk disk = new SimulatedDisk(1);
+        for (int round = 0; round < 6; round++) {
+            try (StoreProcess process =
+                    new StoreProcess(disk.mount(), StoreOptions.forMemoryBudget(budgetBytes), round)) {
+                WriteBuffer buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS);
+                for (int group = 0; group < 20; group++) {
+                    readAndChangeKeys(buffer.getKeyValueStore("totals"));
+                    StoreLifecycleTest.commit(process.store, buffer);
+                }
+                process.drainBackgroundWork();
+            }
+        }
+    }
+
+    private void readAndChangeKeys(KeyValueBuffer store) {
+        List<String> keys = random.ints(random.nextInt(1, 400), 0, 8000)
+                .mapToObj(index -> "key" + index)
+                .toList();
+        keys.forEach(key -> store.prefetch(ModelState.encode(key)));
+        for (String key : keys) {
+            assertThat(ModelState.decode(store.get(ModelState.encode(key))))
+                    .as(key)
+                    .isEqualTo(expected.get(key));
+            if (random.nextInt(4) == 0) {
+                store.delete(ModelState.encode(key));
+                expected.remove(key);
+            } else {
+                String value = Long.toString(random.nextLong()).repeat(random.nextInt(200) == 0 ? 500 : 1);
+                store.put(ModelState.encode(key), ModelState.encode(value));
+                expected.put(key, value);
+            }
+        }
+    }
+}
