@@ -42,6 +42,7 @@ public final class PaymentsJob implements AutoCloseable {
     private Checker checker;
     private final Map<String, String> settings = new TreeMap<>();
     private final List<ChildProcess> workers = new ArrayList<>();
+    private String jvmOptions = "-XX:TieredStopAtLevel=1";
     private LoadGenerator load;
     private long sentCount;
     private long committedCount;
@@ -91,6 +92,11 @@ public final class PaymentsJob implements AutoCloseable {
     /** Applies to the workers that are created from now on. */
     public void setProperty(String name, Object value) {
         settings.put(name, value.toString());
+    }
+
+    /** Applies to the workers that are created from now on. */
+    public void addJvmOption(String option) {
+        jvmOptions += " " + option;
     }
 
     public static String getWorkerName(int workerIndex) {
@@ -158,7 +164,7 @@ public final class PaymentsJob implements AutoCloseable {
 
     private ChildProcess startProcess(List<String> command) {
         String logName = applicationId + "-" + getWorkerName(workers.size());
-        workers.add(cluster.startProcess(logName, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1")));
+        workers.add(cluster.startProcess(logName, command, Map.of("JAVA_OPTS", jvmOptions)));
         return workers.get(workers.size() - 1);
     }
 
