@@ -27,10 +27,14 @@ record FaultSeries(LoadedJob job, Testbed testbed, RecoveryOptions options, Repo
         boolean hasFailed = false;
         List<Injection> injections = new ArrayList<>();
         Assignment assignment = job.waitUntilSettled(fault.layout.workerCount, LoadedJob.SETTLE_TIMEOUT);
-        for (int round = 0; round < injectionCount && Instant.now().isBefore(deadline); round++) {
+        int round = 0;
+        for (; round < injectionCount && Instant.now().isBefore(deadline); round++) {
             // The random part varies the fault's position in the commit and heartbeat intervals.
             Host.sleep(Duration.ofMillis(1000 + ThreadLocalRandom.current().nextInt(1000)));
             long startMs = System.currentTimeMillis();
+            if (round == 0) {
+                job.budget.countMeasuredSeries();
+            }
             try {
                 assignment =
                         new FaultInjector(job, assignment, testbed, options, this::addValue).injectFault(fault, round);
@@ -47,6 +51,9 @@ record FaultSeries(LoadedJob job, Testbed testbed, RecoveryOptions options, Repo
                 assignment = job.waitUntilSettled(fault.layout.workerCount, LoadedJob.REBUILD_TIMEOUT);
             }
             job.deleteCheckedRecords();
+        }
+        if (round < injectionCount) {
+            addValue("injections skipped by the time limit", injectionCount - round);
         }
         if (job.getSettleTimeoutCount() > earlierTimeoutCount) {
             addValue("times not settled", job.getSettleTimeoutCount() - earlierTimeoutCount);

@@ -40,7 +40,7 @@ public final class RecoveryCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "kill,restart",
             description =
-                    "kill, pause, cut-off, kill-coordinator, destroy, rolling-restart, scale, kill-broker, soak, restart, restart-uncached, restart-4x, disk-lost (default: ${DEFAULT-VALUE}).")
+                    "kill, pause, cut-off, kill-coordinator, destroy, rolling-restart, scale, kill-broker, soak, restart, restart-uncached, restart-4x, disk-lost. With cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
     private List<String> faultNames = List.of();
 
     @Option(
@@ -113,6 +113,11 @@ public final class RecoveryCommand implements Callable<Integer> {
             }
         }
         System.out.print(report.formatTable());
+        if (budget.getUnmeasuredSeriesCount() > 0) {
+            System.err.println("--time-limit-seconds left " + budget.getUnmeasuredSeriesCount() + " of " + seriesCount
+                    + " series without an injection");
+            return 1;
+        }
         return hasFailedInjection ? 1 : 0;
     }
 

@@ -14,17 +14,28 @@ final class TimeBudget {
     private final InstantSource clock;
     private final Instant deadline;
     private int remainingSeriesCount;
+    private int unmeasuredSeriesCount;
 
     TimeBudget(InstantSource clock, Duration limit, int seriesCount) {
         this.clock = clock;
         deadline = clock.instant().plus(limit);
         remainingSeriesCount = seriesCount;
+        unmeasuredSeriesCount = seriesCount;
     }
 
     /** Returns the deadline of the next series. */
     Instant startSeries() {
         Instant now = clock.instant();
         return now.plus(Duration.between(now, deadline).dividedBy(remainingSeriesCount--));
+    }
+
+    void countMeasuredSeries() {
+        unmeasuredSeriesCount--;
+    }
+
+    /** Returns the number of series without any injection. */
+    int getUnmeasuredSeriesCount() {
+        return unmeasuredSeriesCount;
     }
 
     boolean isExhausted() {

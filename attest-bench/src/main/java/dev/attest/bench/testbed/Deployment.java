@@ -189,6 +189,7 @@ public final class Deployment implements AutoCloseable {
                 job,
                 output,
                 directory.resolve(CHECKED_OFFSETS_FILE),
+                input.getLiveIdCount() + importedCount,
                 (merchantId, paymentId) ->
                         importedCount > 0 && source.containsPayment(importedCount, merchantId, paymentId));
     }

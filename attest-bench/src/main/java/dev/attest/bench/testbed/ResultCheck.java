@@ -21,16 +21,22 @@ import org.apache.kafka.common.TopicPartition;
  * far the check got, so that a later run continues there.
  */
 public final class ResultCheck implements AutoCloseable {
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration MIN_IDLE_TIMEOUT = Duration.ofMinutes(10);
+    /** Twice what Kafka Streams takes to restore an ID on one core, during which it gives no result. */
+    private static final Duration IDLE_TIMEOUT_PER_ID = Duration.ofNanos(20_000);
+
     private static final int MAX_READER_COUNT = 6;
 
     private final Topic output;
     private final Path offsetsFile;
     private final Checker checker;
+    private final Duration idleTimeout;
 
-    ResultCheck(Job job, Topic output, Path offsetsFile, BiPredicate<String, String> isImported) throws IOException {
+    ResultCheck(Job job, Topic output, Path offsetsFile, long idCount, BiPredicate<String, String> isImported)
+            throws IOException {
         this.output = output;
         this.offsetsFile = offsetsFile;
+        idleTimeout = MIN_IDLE_TIMEOUT.plus(IDLE_TIMEOUT_PER_ID.multipliedBy(idCount));
         Map<Integer, Long> firstOffsets = new HashMap<>();
         if (Files.exists(offsetsFile)) {
             Files.readAllLines(offsetsFile)
@@ -46,7 +52,7 @@ public final class ResultCheck implements AutoCloseable {
 
     /** Waits for the result of every input that is in the log now, and throws if any result is wrong. */
     public CheckReport checkAllInputs() {
-        return requireValid(checker.checkAllInputs(IDLE_TIMEOUT));
+        return requireValid(checker.checkAllInputs(idleTimeout));
     }
 
     /** Starts recording each input's wait, from when a reader sees the input until a reader sees its result. */
@@ -57,7 +63,7 @@ public final class ResultCheck implements AutoCloseable {
     /** Checks the results that are committed now, throws if any is wrong, and deletes them. */
     public CheckReport checkAndDeleteResults() {
         Map<TopicPartition, Long> ends = output.listEndOffsets();
-        CheckReport report = requireValid(checker.checkVisibleResults(IDLE_TIMEOUT));
+        CheckReport report = requireValid(checker.checkVisibleResults(idleTimeout));
         writeOffsets(offsetsFile, checker.getCheckedOffsets().values());
         output.deleteRecordsBefore(ends);
         System.err.println(output.name() + ": " + report);
