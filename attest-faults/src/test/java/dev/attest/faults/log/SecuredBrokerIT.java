@@ -91,6 +91,7 @@ class SecuredBrokerIT {
                         .withProperty("ssl.keystore.location", keyStore)
                         .withProperty("ssl.keystore.password", PASSWORD)
                         .withProperty("sasl.enabled.mechanisms", "PLAIN")
+                        .withProperty("connections.max.reauth.ms", "2000")
                         .withProperty(
                                 "listener.name.sasl_ssl.plain.sasl.jaas.config",
                                 LOGIN_MODULE + "user_worker=\"" + PASSWORD + "\";")
