@@ -23,7 +23,7 @@ final class Lz4FrameEncoder {
     private static final int BLOCKS_PER_TRIAL = 256;
 
     /** By how much the template's blocks may exceed the library's block of the last trial, relative to their input. */
-    private static final double MAX_SIZE_FACTOR = 1.2;
+    private static final double MAX_SIZE_FACTOR = 1.3;
 
     private final LZ4Compressor library = LZ4Factory.fastestInstance().fastCompressor();
     private @Nullable TemplateCompressor template;
