@@ -10,7 +10,7 @@ import java.util.BitSet;
  * (journal/backlog.md). Tasks without a backlog still run in every step.
  */
 final class BacklogQueue {
-    static final int STEPS_PER_QUANTUM = 8;
+    static final int STEPS_PER_QUANTUM = 16;
 
     /** Bounds the wait of the other tasks and of the committer. */
     static final int MAX_SLICES_PER_STEP = 8;

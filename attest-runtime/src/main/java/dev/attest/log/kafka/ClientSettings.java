@@ -26,6 +26,8 @@ final class ClientSettings {
     private static final int TRANSACTION_TIMEOUT_MS = 60_000;
     private static final int BATCH_BYTES = 512 << 10;
 
+    private static final int FETCH_BYTES = 2 << 20;
+
     /** Kafka clients register an MBean under their ID, which must be unique in the process. */
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
 
@@ -61,7 +63,10 @@ final class ClientSettings {
     AbstractConfig createConsumerConfig(LogReader.Purpose purpose) {
         Map<String, Object> required = new HashMap<>(Map.of(
                 "key.deserializer", ByteArrayDeserializer.class, "value.deserializer", ByteArrayDeserializer.class));
-        Map<String, Object> defaults = new HashMap<>(Map.of("fetch.max.bytes", 2 << 20, "receive.buffer.bytes", -1));
+        Map<String, Object> defaults = new HashMap<>(Map.of("fetch.max.bytes", FETCH_BYTES, "receive.buffer.bytes", -1));
+        if (purpose == LogReader.Purpose.INPUT) {
+            defaults.put("max.partition.fetch.bytes", FETCH_BYTES);
+        }
         // Fetch tuning that is meant for input must not delay barriers, claims or heartbeats.
         int intervalMs = switch (purpose) {
             case INPUT -> 25;
