@@ -34,8 +34,8 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         if (merchant != null
                 && merchant.length <= Payments.MAX_ID_BYTES
                 && record.getValue() instanceof ParsedValue.Payment payment) {
-            seenIds.prefetch(merchant, payment.id());
-            totals.prefetch(TotalKeys.encodeKey(merchant, payment.currency()));
+            seenIds.prefetch(merchant, payment.id);
+            totals.prefetch(payment.getTotalKey(merchant));
         }
     }
 
@@ -67,14 +67,14 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     }
 
     private byte[] applyPayment(byte[] merchant, ParsedValue.Payment payment, long offset) {
-        byte[] totalKey = TotalKeys.encodeKey(merchant, payment.currency());
+        byte[] totalKey = payment.getTotalKey(merchant);
         Total before = Objects.requireNonNullElse(totals.get(totalKey), Total.ZERO);
-        long totalMinor = before.totalMinor() + payment.amountMinor();
-        boolean isOverflow = ((before.totalMinor() ^ totalMinor) & (payment.amountMinor() ^ totalMinor)) < 0;
-        if (isOverflow && !seenIds.contains(merchant, payment.id())) {
+        long totalMinor = before.totalMinor() + payment.amountMinor;
+        boolean isOverflow = ((before.totalMinor() ^ totalMinor) & (payment.amountMinor ^ totalMinor)) < 0;
+        if (isOverflow && !seenIds.contains(merchant, payment.id)) {
             return writer.writeRejected("total_minor would overflow 64 bits", offset);
         }
-        if (isOverflow || !seenIds.add(merchant, payment.id())) {
+        if (isOverflow || !seenIds.add(merchant, payment.id)) {
             return writer.writeDuplicate(payment, before, offset);
         }
         Total after = new Total(totalMinor, before.paymentCount() + 1);

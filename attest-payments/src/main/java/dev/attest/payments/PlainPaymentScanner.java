@@ -18,9 +18,9 @@ final class PlainPaymentScanner {
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int MAX_DIGITS = 18;
     private static final int NOT_PLAIN = -1;
-    private static final byte[] PAYMENT_ID = "payment_id".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] AMOUNT_MINOR = "amount_minor".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] CURRENCY = "currency".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] PAYMENT_ID = "\"payment_id\"".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] AMOUNT_MINOR = "\"amount_minor\"".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] CURRENCY = "\"currency\"".getBytes(StandardCharsets.US_ASCII);
 
     private PlainPaymentScanner() {}
 
@@ -36,7 +36,9 @@ final class PlainPaymentScanner {
         int index = skipWhitespace(json, valueStart);
         for (char separator = '{'; getByte(json, index) == separator; separator = ',') {
             int nameStart = skipWhitespace(json, index + 1);
-            int nameEnd = findStringEnd(json, nameStart);
+            // A predicted comparison yields the name's end at once, where the next field would have to wait for a scan.
+            int knownLength = matchName(json, nameStart);
+            int nameEnd = knownLength > 0 ? nameStart + knownLength : findStringEnd(json, nameStart);
             if (nameEnd == NOT_PLAIN) {
                 return null;
             }
@@ -47,19 +49,19 @@ final class PlainPaymentScanner {
             if (getByte(json, colon) != ':' || end == NOT_PLAIN) {
                 return null;
             }
-            if (isName(json, nameStart, nameEnd, PAYMENT_ID)) {
+            if (knownLength == PAYMENT_ID.length) {
                 int length = end - start - 2;
                 if (id != null || !isString || length == 0 || length > Payments.MAX_ID_BYTES) {
                     return null;
                 }
                 id = Arrays.copyOfRange(json, start + 1, end - 1);
-            } else if (isName(json, nameStart, nameEnd, AMOUNT_MINOR)) {
+            } else if (knownLength == AMOUNT_MINOR.length) {
                 if (hasAmount || isString) {
                     return null;
                 }
                 hasAmount = true;
                 amountMinor = parseInteger(json, start, end);
-            } else if (isName(json, nameStart, nameEnd, CURRENCY)) {
+            } else if (knownLength == CURRENCY.length) {
                 currency =
                         currency == null && isString ? Identifiers.normalizeCurrency(json, start + 1, end - 1) : null;
                 if (currency == null) {
@@ -138,10 +140,22 @@ final class PlainPaymentScanner {
         return isNegative ? -value : value;
     }
 
-    /** Compares a quoted name with {@code name}, which has 8 to 16 bytes, as two overlapping words. */
-    private static boolean isName(byte[] json, int start, int end, byte[] name) {
-        return end - start - 2 == name.length
-                && (long) WORDS.get(json, start + 1) == (long) WORDS.get(name, 0)
-                && (long) WORDS.get(json, end - 1 - Long.BYTES) == (long) WORDS.get(name, name.length - Long.BYTES);
+    /** Returns the length of the known, quoted name at {@code start}, which identifies it, or 0. */
+    private static int matchName(byte[] json, int start) {
+        if (isName(json, start, PAYMENT_ID)) {
+            return PAYMENT_ID.length;
+        }
+        if (isName(json, start, AMOUNT_MINOR)) {
+            return AMOUNT_MINOR.length;
+        }
+        return isName(json, start, CURRENCY) ? CURRENCY.length : 0;
+    }
+
+    /** Compares {@code name}, which has 8 to 16 bytes, as two overlapping words. */
+    private static boolean isName(byte[] json, int start, byte[] name) {
+        int lastWord = name.length - Long.BYTES;
+        return start + name.length <= json.length
+                && (long) WORDS.get(json, start) == (long) WORDS.get(name, 0)
+                && (long) WORDS.get(json, start + lastWord) == (long) WORDS.get(name, lastWord);
     }
 }

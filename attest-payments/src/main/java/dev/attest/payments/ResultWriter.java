@@ -36,7 +36,7 @@ final class ResultWriter {
     }
 
     private byte[] writePayment(byte[] status, ParsedValue.Payment payment, Total total, long offset) {
-        int currencyStart = status.length + payment.escapedId().length + CURRENCY.length;
+        int currencyStart = status.length + payment.escapedId.length + CURRENCY.length;
         int totalStart = currencyStart + Identifiers.CURRENCY_LENGTH + TOTAL.length;
         int countStart = totalStart + Decimals.computeLength(total.totalMinor()) + COUNT.length;
         int countEnd = countStart + Decimals.computeLength(total.paymentCount());
@@ -44,9 +44,9 @@ final class ResultWriter {
         Decimals.writeLong(total.paymentCount(), result, countStart, countEnd);
         Decimals.writeLong(total.totalMinor(), result, totalStart, prependBytes(COUNT, result, countStart));
         prependBytes(TOTAL, result, totalStart);
-        System.arraycopy(payment.currency(), 0, result, currencyStart, Identifiers.CURRENCY_LENGTH);
+        System.arraycopy(payment.currency, 0, result, currencyStart, Identifiers.CURRENCY_LENGTH);
         int idEnd = prependBytes(CURRENCY, result, currencyStart);
-        prependBytes(status, result, prependBytes(payment.escapedId(), result, idEnd));
+        prependBytes(status, result, prependBytes(payment.escapedId, result, idEnd));
         return result;
     }
 

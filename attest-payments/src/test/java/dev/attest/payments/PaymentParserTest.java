@@ -144,10 +144,10 @@ class PaymentParserTest {
         if (value instanceof ParsedValue.Payment payment) {
             return String.join(
                     " ",
-                    new String(payment.id(), UTF_8),
-                    new String(payment.escapedId(), UTF_8),
-                    Long.toString(payment.amountMinor()),
-                    new String(payment.currency(), UTF_8));
+                    new String(payment.id, UTF_8),
+                    new String(payment.escapedId, UTF_8),
+                    Long.toString(payment.amountMinor),
+                    new String(payment.currency, UTF_8));
         }
         return ((ParsedValue.Invalid) value).reason();
     }
