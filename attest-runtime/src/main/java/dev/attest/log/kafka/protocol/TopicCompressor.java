@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class TopicCompressor {
     private static final int MIN_COMPRESSED_BYTES = 1 << 10;
 
-    private static final int LARGE_BYTES = 64 << 10;
-
     /** After a batch that saved too little, this many times its size are sent without an attempt. */
     private static final int SKIP_FACTOR = 8;
 
@@ -42,7 +40,7 @@ final class TopicCompressor {
      * Compresses the {@code recordCount} records from {@code start} up to {@code end}. {@code target} has {@link
      * Lz4FrameEncoder#computeMaxBytes} remaining.
      *
-     * @return {@code target} or a larger copy, positioned after the result; null unless that saves a tenth, or a fifth of large input
+     * @return {@code target} or a larger copy, positioned after the result; null unless that saves a tenth
      */
     @Nullable
     ByteBuffer compressRecords(byte[] source, int start, int end, int recordCount, ByteBuffer target) {
@@ -68,7 +66,7 @@ final class TopicCompressor {
             }
             result = output.buffer();
         }
-        boolean isSmaller = result.position() - targetStart < recordBytes * (recordBytes > LARGE_BYTES ? 0.8 : 0.9);
+        boolean isSmaller = result.position() - targetStart < recordBytes * 0.9;
         bytesToSkip = isSmaller ? 0 : (long) SKIP_FACTOR * recordBytes;
         return isSmaller ? result : null;
     }
