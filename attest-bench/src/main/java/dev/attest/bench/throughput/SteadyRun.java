@@ -40,10 +40,12 @@ record SteadyRun(ThroughputScenario scenario, ThroughputOptions options, Deploym
         long startMs = System.currentTimeMillis();
         double startCpuSeconds = Host.getCpuSeconds(worker);
         Map<TopicPartition, Long> startOffsets = deployment.getOutput().listEndOffsets();
+        long startInputCount = input.getTopic().sumEndOffsets();
         Host.sleep(Duration.ofSeconds(options.measuredSeconds));
         long endMs = System.currentTimeMillis();
         double cpuSeconds = Host.getCpuSeconds(worker) - startCpuSeconds;
         Map<TopicPartition, Long> endOffsets = deployment.getOutput().listEndOffsets();
+        long inputCount = input.getTopic().sumEndOffsets() - startInputCount;
         loads.forEach(LoadGenerator::stop);
         deployment.waitForResults(check);
         deployment.stopWorkers();
@@ -60,6 +62,7 @@ record SteadyRun(ThroughputScenario scenario, ThroughputOptions options, Deploym
         report.addValue(scenario.name(), system, "wait p50, ms", (double) summary.p50Ms());
         report.addValue(scenario.name(), system, "wait p99, ms", (double) summary.p99Ms());
         if (scenario.mode() == ThroughputScenario.Mode.HOT_MERCHANT) {
+            report.addValue(scenario.name(), system, "offered events/s", inputCount / seconds);
             List<Long> maxima = waits.getMaxMsByPartition(startMs, endMs).values().stream()
                     .sorted(Comparator.reverseOrder())
                     .toList();

@@ -158,7 +158,8 @@ public final class LoadGenerator implements AutoCloseable {
         boolean isRateLimited = Double.isFinite(settings.eventsPerSecond);
         Map<String, Object> properties = new HashMap<>();
         properties.put("linger.ms", isRateLimited ? 5 : 50);
-        properties.put("batch.size", isRateLimited ? 16 << 10 : 128 << 10);
+        // A request has one batch per partition, so small batches would limit a single merchant's rate.
+        properties.put("batch.size", isRateLimited && settings.workload.merchantCount() > 1 ? 16 << 10 : 128 << 10);
         // Each partition holds a whole batch, so thousands of partitions need far more than the default.
         properties.put(
                 "buffer.memory", Math.max(64L << 20, Runtime.getRuntime().maxMemory() / 4 / settings.threadCount));
