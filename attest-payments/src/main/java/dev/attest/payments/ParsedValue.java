@@ -1,4 +1,5 @@
 package dev.attest.payments;
+
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of parsing one input value. */

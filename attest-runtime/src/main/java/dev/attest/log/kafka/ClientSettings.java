@@ -63,7 +63,8 @@ final class ClientSettings {
     AbstractConfig createConsumerConfig(LogReader.Purpose purpose) {
         Map<String, Object> required = new HashMap<>(Map.of(
                 "key.deserializer", ByteArrayDeserializer.class, "value.deserializer", ByteArrayDeserializer.class));
-        Map<String, Object> defaults = new HashMap<>(Map.of("fetch.max.bytes", FETCH_BYTES, "receive.buffer.bytes", -1));
+        Map<String, Object> defaults =
+                new HashMap<>(Map.of("fetch.max.bytes", FETCH_BYTES, "receive.buffer.bytes", -1));
         if (purpose == LogReader.Purpose.INPUT) {
             defaults.put("max.partition.fetch.bytes", FETCH_BYTES);
         }
