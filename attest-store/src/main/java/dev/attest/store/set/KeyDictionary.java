@@ -173,9 +173,12 @@ final class KeyDictionary {
 
     /** Returns a bit for each key of {@code chunk} that differs from its candidate. */
     private long findMisses(byte[] array, KeyChunk chunk, int[] codes, int start) {
+        if (keyCount == 0) {
+            return -1L >>> (Long.SIZE - chunk.size);
+        }
         long misses = 0;
         for (int index = 0; index < chunk.size; index++) {
-            if (keyCount == 0 || !isKey(codes[start + index], array, chunk.offsets[index], chunk.lengths[index])) {
+            if (!isKey(codes[start + index], array, chunk.offsets[index], chunk.lengths[index])) {
                 misses |= 1L << index;
             }
         }

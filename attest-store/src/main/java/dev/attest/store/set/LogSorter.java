@@ -11,7 +11,7 @@ import java.util.Arrays;
  */
 final class LogSorter {
     private static final int PREFIX_BITS = 31;
-    private static final int PARTITION_BYTES = 128 << 10;
+    private static final int PARTITION_BYTES = 32 << 10;
     private static final int UUID_ENTRY_BYTES = EntryLog.HEADER_BYTES + Members.UUID_BYTES;
 
     /** Only equal or crafted hashes exceed this, and would make the insertion sort quadratic. */
