@@ -22,6 +22,7 @@ public final class CommitReader implements AutoCloseable {
     private long readBytes;
     private @Nullable Barrier barrier;
     private boolean hasPassedBarrier;
+    private boolean recyclesBatches;
 
     public CommitReader(Changelog changelog, long startOffset) {
         partition = changelog.partition();
@@ -29,6 +30,11 @@ public final class CommitReader implements AutoCloseable {
         cursor = changelog
                 .reader()
                 .openCursor(partition, new InputPosition(startOffset, -1), changelog.scheduling()::wake);
+    }
+
+    /** From now on, only the header of a returned commit stays valid after the next {@link #poll}. */
+    public void enableRecycling() {
+        recyclesBatches = true;
     }
 
     /** Watches for {@code expected}, which has not been read yet. */
@@ -74,6 +80,9 @@ public final class CommitReader implements AutoCloseable {
                 }
             }
             position = batch.next().offset();
+            if (recyclesBatches) {
+                cursor.recycleBatch(batch);
+            }
             batch = null;
             nextIndex = 0;
         }

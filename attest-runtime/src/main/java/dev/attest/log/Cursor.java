@@ -29,6 +29,9 @@ public interface Cursor extends AutoCloseable {
     @Nullable
     Batch poll();
 
+    /** Lets the reader overwrite the array of {@code batch}, which {@link #poll} returned and nobody will read again. */
+    default void recycleBatch(Batch batch) {}
+
     /** Returns the last stable offset as of the latest fetch, or -1 before the first one. */
     long getEndOffset();
 

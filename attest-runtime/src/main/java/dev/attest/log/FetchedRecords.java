@@ -15,7 +15,7 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive committed records of one partition, as an index into one array. Immutable: the array is never reused.
+ * Consecutive committed records of one partition, as an index into one array. Immutable until {@link Cursor#recycleBatch}.
  * {@link #get} allocates a record and copies its content, so hot paths use the other methods.
  */
 public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], byte[]>> implements RandomAccess {

@@ -146,6 +146,7 @@ final class Follower implements AutoCloseable {
             }
             chain = new ChainCheck(changelog.partition(), last);
             reader = new CommitReader(changelog, startOffset);
+            reader.enableRecycling();
             reader.expectBarrier(barrier);
         }
     }

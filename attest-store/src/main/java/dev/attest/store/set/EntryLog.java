@@ -58,7 +58,9 @@ final class EntryLog {
 
     private void growArray(int usedLength) {
         byte[] previous = array;
-        array = LargeArrays.acquireArray(Capacities.chooseCapacity(length, expectedLength));
+        // The lengths of large arrays are far enough apart without a margin.
+        boolean needsMargin = length < LargeArrays.MIN_REUSED_BYTES || length <= expectedLength;
+        array = LargeArrays.acquireArray(needsMargin ? Capacities.chooseCapacity(length, expectedLength) : length);
         System.arraycopy(previous, 0, array, 0, usedLength);
         LargeArrays.releaseArray(previous);
     }

@@ -9,26 +9,37 @@ import java.util.List;
  * (journal/rebuild.md). A released array is weakly reachable, so it counts against no budget. Thread-safe.
  */
 final class LargeArrays {
-    private static final int MIN_REUSED_BYTES = 1 << 20;
+    static final int MIN_REUSED_BYTES = 1 << 20;
+
+    private static final int MAX_DOUBLED_BYTES = 8 << 20;
     private static final List<WeakReference<byte[]>> RELEASED = new ArrayList<>();
 
     private LargeArrays() {}
 
-    /** Returns an array of {@code byteCount} bytes, or up to a quarter more, with any content. */
+    /** Returns an array of at least {@code byteCount} bytes, with any content. */
     static byte[] acquireArray(int byteCount) {
-        if (byteCount >= MIN_REUSED_BYTES) {
-            synchronized (RELEASED) {
-                RELEASED.removeIf(reference -> reference.refersTo(null));
-                for (int index = RELEASED.size() - 1; index >= 0; index--) {
-                    byte[] array = RELEASED.get(index).get();
-                    if (array != null && array.length >= byteCount && array.length - byteCount <= byteCount / 4) {
-                        RELEASED.remove(index);
-                        return array;
-                    }
+        if (byteCount < MIN_REUSED_BYTES) {
+            return new byte[byteCount];
+        }
+        int length = roundUpLength(byteCount);
+        synchronized (RELEASED) {
+            RELEASED.removeIf(reference -> reference.refersTo(null));
+            for (int index = RELEASED.size() - 1; index >= 0; index--) {
+                byte[] array = RELEASED.get(index).get();
+                if (array != null && array.length == length) {
+                    RELEASED.remove(index);
+                    return array;
                 }
             }
         }
-        return new byte[byteCount];
+        return new byte[length];
+    }
+
+    /** Few distinct lengths make reuse likely: 1, 2, 4, 8, 12, 16, 24, 32 MiB and so on. */
+    private static int roundUpLength(int byteCount) {
+        int lowerPower = Integer.highestOneBit(byteCount - 1);
+        int step = lowerPower < MAX_DOUBLED_BYTES ? lowerPower : lowerPower / 2;
+        return Math.multiplyExact((byteCount - 1) / step + 1, step);
     }
 
     /** No thread may use {@code array} afterwards. */

@@ -101,6 +101,7 @@ final class Memtable {
             throw new IllegalStateException("the applied section has %d bytes of entries, and its layer has %d"
                     .formatted(log.getLength() - previousLength, sealedLayer.getLength()));
         }
+        sealedLayer.releaseArray();
         sealedLayer = new EntryLog(log.getHasher());
     }
 

@@ -4,6 +4,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.store.InputPosition;
+import java.util.Arrays;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,6 +90,12 @@ final class SimulatedReader implements LogReader {
             }
             startFetch();
             return batch;
+        }
+
+        /** Makes any later use of the records fail. */
+        @Override
+        public void recycleBatch(Batch batch) {
+            Arrays.fill(batch.records().getArray(), (byte) -1);
         }
 
         @Override

@@ -215,6 +215,11 @@ public final class FetchQueues {
         }
 
         @Override
+        public void recycleBatch(Batch batch) {
+            decoder.recycleArray(batch.records().getArray());
+        }
+
+        @Override
         public long getEndOffset() {
             return endOffset;
         }

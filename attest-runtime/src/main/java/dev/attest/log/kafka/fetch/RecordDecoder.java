@@ -34,6 +34,8 @@ final class RecordDecoder {
     /** The records before the position are indexed; the bytes from there to the limit are an incomplete record. */
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
+    private byte[] recycledArray = NO_BYTES;
+
     RecordDecoder(long maxRecordBytes) {
         this.maxRecordBytes = maxRecordBytes;
     }
@@ -92,7 +94,7 @@ final class RecordDecoder {
                     }
                 }
                 incompleteRecord = Arrays.copyOfRange(buffer.array(), buffer.position(), buffer.limit());
-                FetchedRecords records = index.build(partition, Arrays.copyOf(buffer.array(), buffer.position()));
+                FetchedRecords records = index.build(partition, copyRecords(targetBytes));
                 if (buffer.capacity() > 4 * MAX_TARGET_BYTES) {
                     buffer = ByteBuffer.allocate(0);
                 }
@@ -216,6 +218,23 @@ final class RecordDecoder {
                         + " bytes, and this heap size allows " + maxRecordBytes);
             }
         }
+    }
+
+    /** Takes back the array of a result. It is still in the CPU cache, which a new one would not be. */
+    synchronized void recycleArray(byte[] array) {
+        if (array.length > recycledArray.length && array.length <= 2 * MAX_TARGET_BYTES) {
+            recycledArray = array;
+        }
+    }
+
+    private byte[] copyRecords(int targetBytes) {
+        byte[] array = recycledArray;
+        if (array.length < buffer.position() || array.length > 2 * targetBytes) {
+            return Arrays.copyOf(buffer.array(), buffer.position());
+        }
+        recycledArray = NO_BYTES;
+        System.arraycopy(buffer.array(), 0, array, 0, buffer.position());
+        return array;
     }
 
     /** Makes room for {@code byteCount} bytes after the limit. */

@@ -69,6 +69,7 @@ class BatchFilterTest {
                                                 record.key(),
                                                 record.value(),
                                                 record.headers().toArray()))));
+                        decoder.recycleArray(batch.records().getArray());
                         offset = batch.next().offset();
                         assertThat(actual).as("seed %d", seed).isEqualTo(log.listCommitted(startOffset, offset));
                         assertThat(batch.next().leaderEpoch()).isEqualTo(log.epochs.get(offset - 1));
