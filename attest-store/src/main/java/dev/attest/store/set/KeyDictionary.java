@@ -33,7 +33,7 @@ final class KeyDictionary {
         this(0);
     }
 
-    private KeyDictionary(int expectedKeyCount) {
+    KeyDictionary(int expectedKeyCount) {
         this.expectedKeyCount = expectedKeyCount;
     }
 

@@ -17,7 +17,7 @@ final class RunWriter {
     private final EntryFormat format;
     private final long maxStamp;
     private final BloomFilter filter;
-    private final KeyDictionary keys = new KeyDictionary();
+    private final KeyDictionary keys;
     private final ByteWriter index = new ByteWriter(64);
     private final byte[] block = new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES];
     /** The end of the entries in {@link #block}, or 0 if no block is started. */
@@ -38,6 +38,7 @@ final class RunWriter {
     RunWriter(BlockFileWriter output, long minStamp, long maxStamp, Tally input, int maxKeyCount) {
         int keyBits = Math.min(EntryFormat.MAX_KEY_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(maxKeyCount));
         this.output = output;
+        this.keys = new KeyDictionary(Math.min(maxKeyCount, (1 << keyBits) - 1));
         this.format = EntryFormat.forRange(minStamp, maxStamp, keyBits);
         this.maxStamp = maxStamp;
         this.filter = BloomFilter.forEntryCount(input.count());

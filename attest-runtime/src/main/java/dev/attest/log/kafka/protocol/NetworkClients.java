@@ -26,6 +26,9 @@ final class NetworkClients {
     private static final List<String> SELECTOR_SENSORS = List.of(
             "bytes-sent:", "requests-sent:", "bytes-received:", "responses-received:", "select-time:", "io-time:");
 
+    /** Each takes at most a millisecond, by which it can delay a wake-up. */
+    private static final int MAX_EXTRA_POLL_COUNT = 8;
+
     private NetworkClients() {}
 
     /** Nothing reads these metrics. A selector adopts existing sensors, which record nothing at the trace level. */
@@ -38,6 +41,7 @@ final class NetworkClients {
     }
 
     static Selector createSelector(AbstractConfig config, LogContext logContext) {
+        ReceiveBuffers buffers = new ReceiveBuffers();
         return new Selector(
                 NetworkReceive.UNLIMITED,
                 config.getLong("connections.max.idle.ms"),
@@ -48,8 +52,25 @@ final class NetworkClients {
                 /* metricsPerConnection= */ false,
                 /* recordTimePerConnection= */ false,
                 ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
-                new ReceiveBuffers(),
+                buffers,
                 logContext) {
+            /** A large response arrives in many pieces, and the callers' work for each costs more than reading it. */
+            @Override
+            public void poll(long timeoutMs) throws IOException {
+                super.poll(timeoutMs);
+                for (int count = 0; count < Math.min(MAX_EXTRA_POLL_COUNT, timeoutMs) && isOnlyReceiving(); count++) {
+                    super.poll(1);
+                }
+            }
+
+            private boolean isOnlyReceiving() {
+                return buffers.isInUse()
+                        && completedReceives().isEmpty()
+                        && completedSends().isEmpty()
+                        && connected().isEmpty()
+                        && disconnected().isEmpty();
+            }
+
             @Override
             protected boolean doConnect(SocketChannel channel, InetSocketAddress address) throws IOException {
                 // Otherwise the kernel delivers a request that has timed out, such as a beacon, long after a partition

@@ -11,22 +11,33 @@ final class ReceiveBuffers implements MemoryPool {
     private static final int MAX_FREE_COUNT = 4;
 
     private final ArrayDeque<ByteBuffer> freeBuffers = new ArrayDeque<>();
+    private int usedCount;
+
+    /** Returns whether a large response is being received or handled. */
+    boolean isInUse() {
+        return usedCount > 0;
+    }
 
     @Override
     public ByteBuffer tryAllocate(int sizeBytes) {
         if (!isPooled(sizeBytes)) {
             return ByteBuffer.allocate(sizeBytes);
         }
+        usedCount++;
         ByteBuffer buffer = freeBuffers.poll();
         if (buffer == null || buffer.capacity() < sizeBytes) {
-            buffer = ByteBuffer.allocate(sizeBytes + sizeBytes / 4);
+            buffer = ByteBuffer.allocate(Math.min(MAX_POOLED_BYTES, sizeBytes + sizeBytes / 4));
         }
         return buffer.clear().limit(sizeBytes);
     }
 
     @Override
     public void release(ByteBuffer buffer) {
-        if (isPooled(buffer.capacity()) && freeBuffers.size() < MAX_FREE_COUNT) {
+        if (!isPooled(buffer.capacity())) {
+            return;
+        }
+        usedCount--;
+        if (freeBuffers.size() < MAX_FREE_COUNT) {
             freeBuffers.push(buffer);
         }
     }
