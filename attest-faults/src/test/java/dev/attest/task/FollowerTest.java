@@ -140,6 +140,11 @@ class FollowerTest {
         }
 
         @Override
+        public long computeRebuildSliceBytes(long lagBytes) {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
         public long getNowMs() {
             return scheduler.getMonotonicMs();
         }
