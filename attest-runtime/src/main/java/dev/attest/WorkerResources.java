@@ -37,6 +37,10 @@ record WorkerResources(Log log, StateDirectory directory, ExecutorService backgr
         try {
             SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
             directory = openDirectory(config, options, background, random);
+            if (config.getWorkerSettings().standbyCount() == 0) {
+                // No other worker has a copy of these tasks, so they will be placed here.
+                directory.preloadTasks();
+            }
             return new WorkerResources(RunningWorker.join(log), directory, background, random);
         } catch (RuntimeException e) {
             var unused = log.thenAccept(Log::close);

@@ -14,6 +14,12 @@ public interface StateDirectory extends AutoCloseable {
     /** Opens one task in O(files). Deletes nothing but files that the manifest, if valid or absent, does not name. */
     TaskStore openTask(TaskIdentity identity);
 
+    /**
+     * Opens every intact task and starts to load what its owner needs, one task at a time. {@link #openTask} later
+     * returns such a store if it has the expected identity. Changes no file. Called at most once, before any other use.
+     */
+    void preloadTasks();
+
     /** Returns a number that grows while checkpoints complete, and stops growing if one of them hangs. */
     long getCheckpointProgress();
 

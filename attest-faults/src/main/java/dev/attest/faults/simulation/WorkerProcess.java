@@ -202,6 +202,9 @@ final class WorkerProcess {
         SplittableRandom random = environment.scheduler().getRandom().split();
         directory = StateDirectories.open(
                 fileSystem, StateDisk.DIRECTORY, environment.scenario().storeOptions(), this::addJob, random.split());
+        if (settings.standbyCount() == 0) {
+            directory.preloadTasks();
+        }
         Worker started = new Worker(
                 settings,
                 environment.workload().getProgram(),

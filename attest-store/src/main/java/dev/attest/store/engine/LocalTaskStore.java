@@ -51,11 +51,33 @@ final class LocalTaskStore implements TaskStore {
         maintenance = new Maintenance(shared, identity, directory, state, random);
         try {
             evidence = EvidenceCheck.checkDirectory(directory, actual -> identity, maintenance::loadManifest);
-            if (evidence.kind() == Evidence.Kind.INTACT || evidence.kind() == Evidence.Kind.ABSENT) {
+            if (evidence.kind() != Evidence.Kind.INTACT && evidence.kind() != Evidence.Kind.ABSENT) {
+                fail(evidence.detail());
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    TaskIdentity getIdentity() {
+        return identity;
+    }
+
+    void expectOwnership() {
+        maintenance.expectOwnership();
+    }
+
+    void startPreload() {
+        runOrFail(maintenance::startPreload);
+    }
+
+    /** Called once before the first write, when the identity is known to be the log's. Closes the store if it fails. */
+    void deleteUnnamedFiles() {
+        try {
+            if (failure == null) {
                 directory.deleteUnnamedFiles(
                         List.copyOf(maintenance.publisher.getLiveFiles().keySet()));
-            } else {
-                fail(evidence.detail());
             }
         } catch (RuntimeException e) {
             close();

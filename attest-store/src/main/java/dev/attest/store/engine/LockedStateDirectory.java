@@ -1,6 +1,7 @@
 package dev.attest.store.engine;
 
 import dev.attest.store.CorruptionException;
+import dev.attest.store.Evidence;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -35,6 +37,7 @@ public final class LockedStateDirectory implements StateDirectory {
     private final Closeable lock;
     private final UUID directoryId;
     private final Map<Integer, Optional<TaskStore>> openTasks = new TreeMap<>();
+    private final Map<Integer, LocalTaskStore> preloadedTasks = new ConcurrentSkipListMap<>();
     private boolean isClosed;
 
     public LockedStateDirectory(
@@ -81,7 +84,43 @@ public final class LockedStateDirectory implements StateDirectory {
     }
 
     @Override
+    public void preloadTasks() {
+        try {
+            listPartitions().forEach(this::openIfIntact);
+        } catch (StoreException e) {
+            LOG.debug("Not all tasks are preloaded; openTask reports the cause", e);
+        }
+        // A task's share of the memory is known only when all are open.
+        preloadedTasks.values().forEach(LocalTaskStore::startPreload);
+    }
+
+    private void openIfIntact(int partition) {
+        Manifest manifest = new TaskDirectory(shared.fileSystem(), path, partition).readManifest();
+        if (manifest != null && manifest.identity().partition() == partition) {
+            LocalTaskStore store = createStore(manifest.identity());
+            if (store.getEvidence().kind() == Evidence.Kind.INTACT) {
+                store.expectOwnership();
+                preloadedTasks.put(partition, store);
+            } else {
+                store.close();
+            }
+        }
+    }
+
+    @Override
     public TaskStore openTask(TaskIdentity identity) {
+        LocalTaskStore store = preloadedTasks.remove(identity.partition());
+        if (store == null || !store.getIdentity().equals(identity)) {
+            if (store != null) {
+                store.close();
+            }
+            store = createStore(identity);
+        }
+        store.deleteUnnamedFiles();
+        return store;
+    }
+
+    private LocalTaskStore createStore(TaskIdentity identity) {
         int partition = identity.partition();
         long seed;
         synchronized (this) {
@@ -91,7 +130,7 @@ public final class LockedStateDirectory implements StateDirectory {
             }
             seed = random.nextLong();
         }
-        TaskStore store = new LocalTaskStore(
+        LocalTaskStore store = new LocalTaskStore(
                 shared, identity, new TaskDirectory(shared.fileSystem(), path, partition), seed, () -> {
                     synchronized (this) {
                         openTasks.remove(partition);

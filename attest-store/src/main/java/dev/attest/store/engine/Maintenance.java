@@ -45,6 +45,7 @@ final class Maintenance {
     private @Nullable RunningJob merge;
     private @Nullable RunningJob load;
     private boolean isLoadQueued;
+    private boolean isOwnershipExpected;
     private int nextMergeIndex;
     private CopyRole role = CopyRole.STANDBY;
     private boolean isVerificationAwaited;
@@ -92,7 +93,9 @@ final class Maintenance {
         role = newRole;
         isIdle = false;
         updateRebuildingOwnerCount();
-        state.setMemoryPriority(role.isOwner() ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
+        // Placements arrive one by one. Otherwise the first owners would take the memory that the next ones hold.
+        isOwnershipExpected &= role == CopyRole.UNPLACED;
+        state.setMemoryPriority(role.isOwner() || isOwnershipExpected ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
     }
 
     private void updateRebuildingOwnerCount() {
@@ -166,30 +169,43 @@ final class Maintenance {
         shared.executor().execute(flush.job());
     }
 
+    /** Gives the copy an owner's share of the memory until it is placed. */
+    void expectOwnership() {
+        isOwnershipExpected = true;
+        setRole(CopyRole.UNPLACED);
+    }
+
+    /** Queues an owner's load before the copy has a role. */
+    void startPreload() {
+        createLoad(true);
+    }
+
     private void startLoad() {
         if (load == null) {
-            List<TableJob> tableJobs = new ArrayList<>();
-            for (TaskState.Store store : state.getStores()) {
-                TableJob tableJob = store.table().prepareLoad(role.isOwner());
-                if (tableJob != null) {
-                    // Key-value stores come last in a commit, and first here: a set's lookups can load their own
-                    // filters.
-                    tableJobs.add(0, tableJob);
-                }
+            createLoad(role.isOwner());
+        }
+        // A promotion overtakes the queue. A job's second run does nothing.
+        if (load != null && isLoadQueued && role.isOwner()) {
+            isLoadQueued = false;
+            shared.executor().execute(load.job());
+        }
+    }
+
+    private void createLoad(boolean isForOwner) {
+        List<TableJob> tableJobs = new ArrayList<>();
+        for (TaskState.Store store : state.getStores()) {
+            TableJob tableJob = store.table().prepareLoad(isForOwner);
+            if (tableJob != null) {
+                // Key-value stores come last in a commit, and first here: a set's lookups can load their own filters.
+                tableJobs.add(0, tableJob);
             }
-            if (tableJobs.isEmpty()) {
-                return;
-            }
+        }
+        if (!tableJobs.isEmpty()) {
             load = createJob(tableJobs);
             isLoadQueued = true;
             if (!role.isOwner()) {
                 shared.standbyLoads().submitJob(load.job(), 0);
             }
-        }
-        // A promotion overtakes the queue. A job's second run does nothing.
-        if (isLoadQueued && role.isOwner()) {
-            isLoadQueued = false;
-            shared.executor().execute(load.job());
         }
     }
 
