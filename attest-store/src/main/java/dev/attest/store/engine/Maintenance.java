@@ -95,7 +95,8 @@ final class Maintenance {
         updateRebuildingOwnerCount();
         // Placements arrive one by one. Otherwise the first owners would take the memory that the next ones hold.
         isOwnershipExpected &= role == CopyRole.UNPLACED;
-        state.setMemoryPriority(role.isOwner() || isOwnershipExpected ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
+        state.setMemoryPriority(
+                role.isOwner() || isOwnershipExpected ? MemoryAccount.Priority.ACTIVE : MemoryAccount.Priority.STANDBY);
     }
 
     private void updateRebuildingOwnerCount() {
