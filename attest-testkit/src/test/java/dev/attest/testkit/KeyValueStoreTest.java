@@ -87,6 +87,24 @@ class KeyValueStoreTest {
     }
 
     @Test
+    void modifyingAValueThatTheSameCallWroteAndReadDoesNotReachTheStore() {
+        var spec = KeyValueSpec.of("bytes", Serdes.String(), Serdes.ByteArray());
+        TestDriver driver = new TestDriver(Application.builder()
+                .addStore(spec)
+                .addInput(INPUT, task -> record -> {
+                    var store = task.getKeyValueStore(spec);
+                    store.put("key", new byte[] {1});
+                    store.get("key")[0]++;
+                    store.scan(null, null).forEach(entry -> entry.getValue()[0]++);
+                })
+                .build());
+        driver.send(INPUT, "key", "", 0);
+        assertThat(driver.<byte[]>readCommitted(
+                        0, state -> state.getKeyValueStore(spec).get("key")))
+                .containsExactly(1);
+    }
+
+    @Test
     void committedReadsNameTheirCommit() {
         TestDriver driver = new TestDriver(createTable(TABLE).build());
         driver.send(INPUT, "a", "1", 70);
