@@ -4,6 +4,7 @@ import dev.attest.commit.Participant;
 import dev.attest.log.PackedRecords;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.InputProgress;
 import dev.attest.store.TaskStore;
@@ -21,6 +22,9 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class DryRun {
     private static final UUID NO_SESSION = new UUID(0, 0);
+
+    /** Separate from the restore budget, which the other copies of a new worker can use up for seconds. */
+    private static final long STEP_TIMEOUT_MS = 20;
 
     private final TopicPartition changelog;
     private final TaskContext context;
@@ -44,19 +48,23 @@ final class DryRun {
                 partition, buffer, progress, input, context.monitor().getDescription(), context.clock(), host::wake));
     }
 
-    /** Processes input within the host's restore budget, and returns whether the run is complete. It needs a record. */
-    boolean poll(TaskHost host) {
-        while (host.hasRestoreBudget()) {
-            long previousBytes = getStagedBytes();
-            if (!execution.processInput()) {
-                return getProcessedCount() > 0;
-            }
-            host.chargeRestoreBudget(Math.max(1, getStagedBytes() - previousBytes));
-            if (getStagedBytes() >= context.settings().writeBufferBytes()) {
-                return true;
+    /** Processes input for one step, and returns whether the run is complete. It needs a record. */
+    boolean poll(Scheduling scheduling) {
+        long deadlineMs = context.clock().getMonotonicMs() + STEP_TIMEOUT_MS;
+        while (execution.processInput()
+                && buffer.getOpenBytes() + execution.getStagedOutputBytes()
+                        < context.settings().writeBufferBytes()) {
+            if (context.clock().getMonotonicMs() >= deadlineMs) {
+                scheduling.scheduleStep(0);
+                return false;
             }
         }
-        return false;
+        return getProcessedCount() > 0;
+    }
+
+    /** Returns whether the input is known to have no record. */
+    boolean isIdle() {
+        return getProcessedCount() == 0 && execution.isCaughtUp();
     }
 
     long getProcessedCount() {
@@ -70,9 +78,5 @@ final class DryRun {
         int maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         encoder.accept(PackedRecords.concatenate(
                 List.of(staged.outputs(), Participant.encodeRecord(record, changelog, maxPartBytes))));
-    }
-
-    private long getStagedBytes() {
-        return buffer.getOpenBytes() + execution.getStagedOutputBytes();
     }
 }

@@ -30,7 +30,7 @@ public final class WarmUp {
     /** The compiler would optimize for the built-in processor if it ran for longer. */
     private static final int MAX_GENERATED_RUN_COUNT = 24;
 
-    private static final long IDLE_TIMEOUT_MS = 1_000;
+    private static final int MAX_IDLE_COPY_COUNT = 4;
     private static final long TIMEOUT_MS = 10_000;
 
     /** How long a copy may stay behind its changelog for its runs. */
@@ -48,7 +48,7 @@ public final class WarmUp {
     private @Nullable Selection selection;
     private @Nullable DryRun run;
     private int remainingRunCount;
-    private long idleDeadlineMs = Long.MAX_VALUE;
+    private int idleCopyCount;
     private long deadlineMs = Long.MAX_VALUE;
     private long recordCount;
     private long processingMs;
@@ -83,7 +83,6 @@ public final class WarmUp {
                     new RecordedInput(context.program().allowsDryRuns() ? host.getInputReader() : new GeneratedInput());
             selection = new Selection(partition, store, input, host.getNowMs() + COPY_TIMEOUT_MS);
             deadlineMs = Math.min(deadlineMs, host.getNowMs() + TIMEOUT_MS);
-            idleDeadlineMs = Math.min(idleDeadlineMs, host.getNowMs() + IDLE_TIMEOUT_MS);
             host.scheduleStep(0);
         }
         return false;
@@ -96,6 +95,7 @@ public final class WarmUp {
         }
         try {
             if (host.hasReached(selection.deadlineMs())) {
+                idleCopyCount = run != null && run.isIdle() ? idleCopyCount + 1 : 0;
                 clearSelection();
             } else {
                 advanceRun(selection, host);
@@ -124,9 +124,6 @@ public final class WarmUp {
             run = null;
             finishRun(current);
         }
-        if (current.getProcessedCount() > 0) {
-            idleDeadlineMs = host.getNowMs() + IDLE_TIMEOUT_MS;
-        }
         processingMs += context.clock().getMonotonicMs() - startMs;
     }
 
@@ -141,7 +138,8 @@ public final class WarmUp {
         return remainingRunCount == 0
                 || recordCount >= MAX_RECORD_COUNT
                 || recordCount > COMPILED_RECORDS_PER_MS * processingMs
-                || nowMs >= Math.min(deadlineMs, idleDeadlineMs);
+                || idleCopyCount >= MAX_IDLE_COPY_COUNT
+                || nowMs >= deadlineMs;
     }
 
     private void clearSelection() {
