@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A process that holds all of the machine's available memory except a given amount. The machine must have no swap. */
@@ -24,7 +25,7 @@ public final class MemoryBallast implements AutoCloseable {
         try {
             process = new ProcessBuilder(
                             ChildProcess.getJavaExecutable(),
-                            "-Xmx32m",
+                            "-Xmx64m",
                             "-XX:MaxDirectMemorySize=" + readMemoryBytes("MemTotal"),
                             "-cp",
                             System.getProperty("java.class.path"),
@@ -44,11 +45,23 @@ public final class MemoryBallast implements AutoCloseable {
     public static void main(String[] arguments) throws IOException {
         // If memory runs out, the kernel kills this process and no other.
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
-        while (readMemoryBytes("MemAvailable") > Long.parseLong(arguments[0])) {
-            BUFFERS.add(ByteBuffer.allocateDirect(BUFFER_BYTES));
+        // The kernel can reclaim pages that hold only zeros.
+        byte[] content = new byte[BUFFER_BYTES];
+        Arrays.fill(content, (byte) 1);
+        while (readAvailableBytes() > Long.parseLong(arguments[0])) {
+            BUFFERS.add(ByteBuffer.allocateDirect(BUFFER_BYTES).put(content));
         }
         System.out.println(BUFFERS.size());
         System.in.readAllBytes();
+    }
+
+    /** MemAvailable is only an estimate, which can be several hundred MB too low. */
+    private static long readAvailableBytes() {
+        long byteCount = readMemoryBytes("MemTotal");
+        for (String fieldName : List.of("AnonPages", "Shmem", "SUnreclaim", "PageTables")) {
+            byteCount -= readMemoryBytes(fieldName);
+        }
+        return byteCount;
     }
 
     /** Returns a field of /proc/meminfo. */
