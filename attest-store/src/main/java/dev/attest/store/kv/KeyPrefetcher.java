@@ -16,11 +16,15 @@ final class KeyPrefetcher {
     /** Fewer reads than this never overlap. */
     private static final int MIN_BATCH_SIZE = 4;
 
+    /** With this many keys of a chunk missing, a longer batch of reads saves more than the CPU cache does. */
+    private static final int DISK_BOUND_MISSING_COUNT = CHUNK_SIZE / 4;
+
     private final VersionIndex index;
     private final List<byte[]> keys = new ArrayList<>();
     private final int[] missingPositions = new int[CHUNK_SIZE];
     private long[] keyHashes = {};
     private int lookupCount;
+    private int loadedCount;
 
     KeyPrefetcher(VersionIndex index) {
         this.index = index;
@@ -30,6 +34,7 @@ final class KeyPrefetcher {
         if (lookupCount > 0 || keys.size() == MAX_KEY_COUNT) {
             keys.clear();
             lookupCount = 0;
+            loadedCount = 0;
         }
         if (keys.size() == keyHashes.length) {
             keyHashes = Arrays.copyOf(keyHashes, Math.max(CHUNK_SIZE, 2 * keys.size()));
@@ -44,28 +49,23 @@ final class KeyPrefetcher {
      * @return announced keys that are not in memory and are worth reading together; usually none
      */
     List<byte[]> prepareLookup() {
-        List<byte[]> missingKeys = List.of();
-        if (lookupCount < keys.size()) {
-            if (lookupCount % CHUNK_SIZE == 0) {
-                missingKeys = loadChunk();
-            }
-            lookupCount++;
-        }
-        return missingKeys;
+        return lookupCount < keys.size() && lookupCount++ == loadedCount ? loadChunks() : List.of();
     }
 
-    private List<byte[]> loadChunk() {
-        int end = Math.min(keys.size(), lookupCount + CHUNK_SIZE);
-        int missingCount = index.loadVersions(keyHashes, lookupCount, end, missingPositions);
+    private List<byte[]> loadChunks() {
         List<byte[]> missingKeys = new ArrayList<>();
-        if (missingCount >= MIN_BATCH_SIZE) {
+        int missingCount;
+        do {
+            int start = loadedCount;
+            loadedCount = Math.min(keys.size(), start + CHUNK_SIZE);
+            missingCount = index.loadVersions(keyHashes, start, loadedCount, missingPositions);
             for (int missing = 0; missing < missingCount; missing++) {
                 missingKeys.add(keys.get(missingPositions[missing]));
             }
-        }
-        if (end == keys.size()) {
+        } while (missingCount >= DISK_BOUND_MISSING_COUNT);
+        if (loadedCount == keys.size()) {
             keys.clear();
         }
-        return missingKeys;
+        return missingKeys.size() >= MIN_BATCH_SIZE ? missingKeys : List.of();
     }
 }

@@ -3,7 +3,6 @@ package dev.attest.store.kv;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
-import dev.attest.store.io.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +51,9 @@ final class Run {
         return index;
     }
 
-    Page readPage(int pageIndex) {
-        ByteReader input = getTopIndex().readPart(file, pageIndex, Bytes.EMPTY);
+    /** Overwrites {@code buffer} if that is large enough. */
+    Page readPage(int pageIndex, byte[] buffer) {
+        ByteReader input = getTopIndex().readPart(file, pageIndex, buffer);
         return new Page(new WordFilter(input), new RangeIndex(input));
     }
 }

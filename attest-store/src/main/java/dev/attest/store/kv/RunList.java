@@ -19,10 +19,12 @@ final class RunList {
     private final List<RunReader> readers = new ArrayList<>();
     private final TableContext context;
     private final FileSystem fileSystem;
+    private final PageBudget pageBudget;
 
     RunList(TableContext context, FileSystem fileSystem) {
         this.fileSystem = fileSystem;
         this.context = context;
+        pageBudget = new PageBudget(context.indexMemory());
     }
 
     /** Returns a cursor of its own, for any thread. */
@@ -41,8 +43,17 @@ final class RunList {
     }
 
     void insertRun(int index, Run run) {
-        context.indexMemory().addElasticDemand(run.getPageBytes());
-        readers.add(index, new RunReader(run, context.indexMemory()::getElasticShare));
+        pageBudget.updateDemand(run.getPageBytes());
+        readers.add(index, new RunReader(run, () -> computeCachedShare(run)));
+    }
+
+    /** Newer runs come first: every lookup passes them, and they are the smaller ones. */
+    private double computeCachedShare(Run run) {
+        double byteCount = pageBudget.getLimitBytes();
+        for (int index = 0; !readers.get(index).getRun().equals(run); index++) {
+            byteCount -= (double) readers.get(index).getRun().getPageBytes();
+        }
+        return byteCount / Math.max(1, run.getPageBytes());
     }
 
     byte @Nullable [] findValue(byte[] key, long keyHash) {
@@ -56,37 +67,34 @@ final class RunList {
 
     /**
      * Looks up {@code keys} with reads that overlap when the disk is slow, and passes each value, or null for an absent
-     * key, to {@code consumer}. It omits the keys that {@link #findValue} serves better or must decide: those with a
-     * large value, in the chunk of their predecessor, or with a false positive of a filter.
+     * key, to {@code consumer}. It omits the keys that {@link #findValue} serves better: those with a
+     * large value, and those in the chunk of their predecessor.
      */
     void findValues(List<byte[]> keys, BiConsumer<byte[], byte @Nullable []> consumer) {
-        List<ChunkLookup> lookups = new ArrayList<>();
+        List<KeyLookup> lookups = new ArrayList<>();
+        int lastRunIndex = -1;
+        long lastLocation = RunReader.ABSENT;
         for (byte[] key : keys) {
-            ChunkLookup lookup = locateKey(key);
-            if (lookup == null) {
+            long keyHash = Entries.hashKey(key);
+            int runIndex = -1;
+            long location = RunReader.ABSENT;
+            while (location == RunReader.ABSENT && ++runIndex < readers.size()) {
+                location = readers.get(runIndex).locateKey(key, keyHash);
+            }
+            if (location == RunReader.ABSENT) {
                 consumer.accept(key, null);
-            } else if (lookup.isSmall()
-                    && (lookups.isEmpty() || !lookup.hasSameChunk(lookups.get(lookups.size() - 1)))) {
-                lookups.add(lookup);
+            } else if (runIndex != lastRunIndex || location != lastLocation) {
+                lookups.add(new KeyLookup(key, keyHash, readers.subList(runIndex, readers.size())));
+                lastRunIndex = runIndex;
+                lastLocation = location;
             }
         }
-        fileSystem.runReads(lookups.size(), index -> lookups.get(index).searchChunk());
-        for (ChunkLookup lookup : lookups) {
-            if (lookup.isFound) {
-                consumer.accept(lookup.key, lookup.value);
+        fileSystem.runReads(lookups.size(), index -> lookups.get(index).searchRuns());
+        for (KeyLookup lookup : lookups) {
+            if (lookup.isDecided()) {
+                consumer.accept(lookup.key, lookup.getValue());
             }
         }
-    }
-
-    private @Nullable ChunkLookup locateKey(byte[] key) {
-        long keyHash = Entries.hashKey(key);
-        for (RunReader reader : readers) {
-            ChunkLookup lookup = reader.locateKey(key, keyHash);
-            if (lookup != null) {
-                return lookup;
-            }
-        }
-        return null;
     }
 
     /** Returns the entries from {@code from} on, below those of {@code overlay}. Valid until the next read of this list. */
@@ -99,7 +107,10 @@ final class RunList {
     }
 
     void trimPages() {
-        readers.forEach(RunReader::trimPages);
+        pageBudget.updateDemand(0);
+        if (pageBudget.isShort()) {
+            readers.forEach(RunReader::trimPages);
+        }
     }
 
     /** Returns the merge that is due, given the size of the live entries. */
@@ -187,7 +198,7 @@ final class RunList {
         public void install() {
             int start = copyRuns().indexOf(inputs.get(0));
             readers.subList(start, start + inputs.size()).clear();
-            inputs.forEach(run -> context.indexMemory().addElasticDemand(-run.getPageBytes()));
+            inputs.forEach(run -> pageBudget.updateDemand(-run.getPageBytes()));
             if (output != null) {
                 insertRun(start, output);
             }

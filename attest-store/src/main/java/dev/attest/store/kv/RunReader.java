@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * seek forward from the previous one continues where that ended.
  */
 final class RunReader extends EntryCursor {
+    static final long ABSENT = -1;
+
     private final Run run;
     private final DoubleSupplier cachedShare;
     private Run.@Nullable Page[] cachedPages = new Run.Page[0];
@@ -49,14 +51,26 @@ final class RunReader extends EntryCursor {
         return chunk.getRemaining() > 0 && advance() && Arrays.equals(getKey(), key);
     }
 
-    /** Returns the only chunk that can hold {@code key}, without reading it, or null if the filter excludes the key. */
-    @Nullable
-    ChunkLookup locateKey(byte[] key, long keyHash) {
-        Run.Page selected = selectPage(run.getTopIndex().findPart(key));
+    /**
+     * Returns {@link #ABSENT} if a filter in memory excludes {@code key}. Otherwise returns a number that identifies the
+     * chunk, or the page that does not fit the memory, which a search reads first.
+     */
+    long locateKey(byte[] key, long keyHash) {
+        int index = run.getTopIndex().findPart(key);
+        if (getPageInMemory(index) == null && !canCachePage()) {
+            return (long) index << 32;
+        }
+        Run.Page selected = selectPage(index);
         return selected.filter().mayContain(keyHash)
-                ? new ChunkLookup(
-                        run.getFile(), selected.chunks(), selected.chunks().findPart(key), key)
-                : null;
+                ? ((long) index << 32) + selected.chunks().findPart(key) + 1
+                : ABSENT;
+    }
+
+    /** Returns the page of {@code key}, and does not change this reader. A read can overwrite {@code buffer}. */
+    Run.Page findPage(byte[] key, byte[] buffer) {
+        int index = run.getTopIndex().findPart(key);
+        Run.Page found = getPageInMemory(index);
+        return found != null ? found : run.readPage(index, buffer);
     }
 
     /** Moves before the first entry at or above {@code key}. */
@@ -84,21 +98,29 @@ final class RunReader extends EntryCursor {
 
     /** Drops the cached pages if they exceed their share by a quarter. */
     void trimPages() {
-        if (cachedPageCount > 1.25 * cachedShare.getAsDouble() * cachedPages.length) {
+        if (cachedPageCount > 0 && cachedPageCount > 1.25 * cachedShare.getAsDouble() * cachedPages.length) {
             cachedPages = new Run.Page[0];
             cachedPageCount = 0;
         }
     }
 
+    private Run.@Nullable Page getPageInMemory(int index) {
+        return index == pageIndex ? page : cachedPages.length == 0 ? null : cachedPages[index];
+    }
+
+    private boolean canCachePage() {
+        return cachedPageCount + 1
+                <= cachedShare.getAsDouble() * run.getTopIndex().getCount();
+    }
+
     private Run.Page selectPage(int index) {
         if (index != pageIndex) {
-            Run.Page selected = cachedPages.length == 0 ? null : cachedPages[index];
+            Run.Page selected = getPageInMemory(index);
             if (selected == null) {
-                selected = run.readPage(index);
-                int pageCount = run.getTopIndex().getCount();
-                if (cachedPageCount + 1 <= cachedShare.getAsDouble() * pageCount) {
+                selected = run.readPage(index, Bytes.EMPTY);
+                if (canCachePage()) {
                     if (cachedPages.length == 0) {
-                        cachedPages = new Run.Page[pageCount];
+                        cachedPages = new Run.Page[run.getTopIndex().getCount()];
                     }
                     cachedPages[index] = selected;
                     cachedPageCount++;

@@ -30,6 +30,14 @@ public final class MemoryAccount implements AutoCloseable {
         reserve(-byteCount);
     }
 
+    /**
+     * Returns how much the caller may still reserve of memory that it could do without: an active account stays within a
+     * quarter of its fair share. A negative result asks for a release.
+     */
+    public synchronized long getReservableBytes() {
+        return (priority == Priority.ACTIVE ? pool.getFairShareBytes() / 4 : 0) - usedBytes;
+    }
+
     /** Changes the memory that the caller could use, of which it holds at most {@link #getElasticShare}. */
     public synchronized void addElasticDemand(long byteCount) {
         if (!isClosed) {
