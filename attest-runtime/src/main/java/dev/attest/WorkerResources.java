@@ -38,7 +38,7 @@ record WorkerResources(Log log, StateDirectory directory, ExecutorService backgr
             SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
             directory = openDirectory(config, options, background, random);
             if (config.getWorkerSettings().standbyCount() == 0) {
-                // No other worker has a copy of these tasks, so they will be placed here.
+                // Without standbys, these tasks are placed here unless another worker has rebuilt them.
                 directory.preloadTasks();
             }
             return new WorkerResources(RunningWorker.join(log), directory, background, random);

@@ -151,6 +151,7 @@ public final class LockedStateDirectory implements StateDirectory {
                 return;
             }
             isClosed = true;
+            preloadedTasks.clear();
             stores = openTasks.values().stream().flatMap(Optional::stream).toList();
         }
         stores.forEach(TaskStore::close);

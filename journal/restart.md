@@ -1,0 +1,56 @@
+# A restart with 5 GB of state
+
+**Problem.** Without a standby, a power loss stalled a one-core worker for about 10 s against a target of 4 s, and the
+stall after `kill -9` grew by 24–31% at four times the state. This continues [start-up.md](start-up.md) and
+[cold-start.md](cold-start.md).
+
+**Method.** One worker with 13 tasks, about 225 million IDs and 1.5 million merchants (Zipf 0.8) on a virtual machine,
+and one broker on another. One core had 2,500 events/s, two cores 25,000. A *stall* is the longest wait less the time
+for which no worker process existed. A *cold* run is a kill, an emptied page cache and 1.3 s of downtime. Variants
+alternate. Results were checked, except where noted. Identical runs differed by up to 1.8 times.
+
+## Floors on the one-core machine
+
+| Step | Cost |
+| --- | --- |
+| First use of memory, for the heap or the page cache, with or without huge pages | 4–6.5 ms per MB; 0.05 ms if it was in use in the last 2 s |
+| Direct sequential read | 2 GB/s, with 0.04 ms of CPU per MB |
+| Uncached 4 KB read, 32 at a time | 25–37 µs |
+| Launch to join; to the first verdict | 1.2–1.7 s; 2.2–2.5 s, with nothing loading |
+
+The guest returns freed memory to its host after 2 s, and appears to get no I/O for about 0.3 s meanwhile. So 450 MB of
+filters cost at least 2 s, the other 150 MB 0.7 s, and start, replay and first results about 3.5 s of CPU.
+**With filters in memory, 4 s is out of reach on that machine.** Mapping the files would not help: the page cache pays the
+same. It could help after `kill -9`, but an evicted page would return unverified, so it was not built.
+
+## Kept
+
+| Change | Gain by itself |
+| --- | --- |
+| Plain worker options are parsed without picocli; filters are verified and decoded in the read buffer | Join 0.95 to 0.83 s; join to last verdict 1.55 to 1.12 s (3 runs, one core of a shared machine, unchecked) |
+| Without standbys, tasks are opened and loaded during the checks on Kafka | Two cores, cold: last verdict 2.95 to 2.56 s, stall 4.79 to 4.54 s (4 runs). None expected on one core |
+| Those tasks have an owner's share of the memory until they are placed | Last verdict 2.3 s (15 runs, next series). The heap had held 130–230 MB of filters that were loaded twice or truncated |
+| `TLABSize=64k`, and a young generation of 64 MB until the first full collection | One core, cold: 9.1 to 6.9 s (5 runs; means 8.5 and 7.5). With default TLABs the first collection came after 5 s, with small ones after 12 s |
+| First-tier thresholds at a quarter, which also saves steady CPU time | One core, `kill -9`: 6.9 to 5.7 s (8 runs). Cold: 6.9 to 7.8 s (5 runs; means 7.5 and 7.7) |
+
+## Failed
+
+A task has about 9 large runs, so every design that answers before the filters are loaded makes 22,000 probes a second
+at 2,500 events/s, in code that is not compiled yet.
+
+| Option | Stall, against loading at once |
+| --- | --- |
+| Load no filter while recovering, until its block reads have cost as much as a load | 3.7 against 2.7 s (4 runs, shared machine, unchecked) |
+| Load 3 or 4 of each line's 8 words first | One core 10.3 against 8.3 s; two cores 6.2 against 4.2 s (3 runs) |
+| Keep nothing: sort each batch by hash and stream the filters through one buffer with direct I/O | Never caught up within 21 s (3 runs) |
+| First-tier compiler only; second-tier thresholds at a fifth | Two cores: 4.2 and 4.5 against 4.1 s (3 runs) |
+| Less first-tier inlining; naming the logging provider; a pretenuring threshold of 128 KB | Within the noise |
+
+Reading the JDK and the class archive ahead was not tried: the first second waits for the disk for only 70 ms.
+
+## Wrong guesses
+
+- That these machines' power loss empties the whole page cache. It empties only the state disk's, so the runs below drop the rest.
+- That a restart every 16 s gives independent samples at 25,000 events/s. The worker had not always caught up, and the
+  stall rose from 4 to 14 s over a series. Only its verdict times are used above. The one-core figures for truncated
+  filters have the same flaw.
