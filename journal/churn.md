@@ -43,4 +43,27 @@ The last is exactly even, but every standby then waits for the slowest worker, a
 
 ## On real machines
 
-The fix was not enough there: faults in quick succession still led to new copies. See [scale.md](scale.md).
+The fix was not enough there: 8 of 20 cut-offs in quick succession stalled for over 2 s. A build that logged the planner
+stage of each added or removed standby then ran 16 cut-offs of 5 s, and started 78 new copies.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A commit's stall was remembered for 5 s after the session had ended. With the 5 s of the cut that made 10, so the worker was evicted just after it had caught up, and all its standbys were replaced | Twice; 50 caught-up standbys removed and 62 started | A thread that neither owns nor holds a task has no stall |
+| A cut-off coordinator's last beacon arrived 3 to 10 s after the network had healed, from a socket that it had closed. It resumed, had not seen its own failure, and regrouped at once | Twice; 16 copies started | Sockets close with `SO_LINGER` 0, and a coordinator's own outage counts as one |
+| A retained copy replaced a rebuild only if it reported offset 0 | **The model reported 0 for every closed copy; a real worker reports its checkpoint.** With that corrected, `OutageTest` showed 14 new copies instead of 0 | Offsets are compared |
+| A returning worker still reported its tasks as running, which counted as caught up | Tasks went back to it before it had a session | Only with a live claim |
+| Each worker was quarantined in turn, and one late heartbeat made two incidents of one | In simulation, up to 22 tasks on a worker whose share is 13 | Incidents count relative to the median worker, and swaps resume after 4 s if all weights are known |
+
+With all but the socket option, the same schedule gave 15 measured stalls of 1.3 to 2.2 s. That run also showed a bug in the
+fix for [full disks](disk-space.md): a former owner's copy is closed for a moment, and was taken for an incomplete one.
+
+**Wrong guess: that churn caused the longest stalls.** The six stalls of 5.5 to 6.9 s in the logged run came before any new
+copy. One slow machine had applied only half of the import to its standbys, and `attest status` counted them like any
+other. Its first line now shows standbys that have not caught up.
+
+## Stopping all workers
+
+Each worker handed its tasks to one that got its signal a moment later. Delaying every handover by a timeout solves that,
+but slows each step of a rolling restart from 0.3 to 1.3 s, which `FailoverTest` refused. So handovers wait only once three
+workers are leaving, and the last placement names the former owner first. A task that is handed over twice can still end
+elsewhere: one of 78 in the one such simulation that we examined; five of seven seeds had some.

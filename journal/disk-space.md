@@ -16,3 +16,17 @@ simulation had full disks, but always freed them itself.
 Below a quarter, retained copies go after 30 s, one per half second so that only as many go as necessary. The proof that
 the log can rebuild them is unchanged. Below an eighth, the rebuild of a standby pauses: a missing standby costs time
 after a later fault, and a full disk stops tasks now. An owner's rebuild never pauses.
+
+## Telling the planner
+
+A paused standby still counted as one, and a paused move blocked all relocations: after four minutes, workers held 5 to 21
+standbys.
+
+| Option | Consequence |
+| --- | --- |
+| Free space in the heartbeat | An older coordinator cannot read a new format, and would declare upgraded workers dead |
+| Report the copy as blocked | It is then avoided for 5 minutes, even if no other worker exists and space has been freed |
+| **The coordinator notices that none of a worker's rebuilds has advanced for 10 s** | Chosen. It needs no format, and covers other causes |
+
+From the same disks, workers then held 11 to 17 standbys after four minutes. When one of the six machines was later lost
+under load, four of the other five filled to 90% and stopped there, and no task halted.

@@ -44,13 +44,13 @@ its CPU in the kernel: the first touch of any page costs 3-4 ms per MB on these 
 
 - The disks then filled: see [disk-space.md](disk-space.md) and [churn.md](churn.md). The second fix passes in
   simulation, but twenty cut-offs in quick succession still led to new copies, and four of them found a task whose standby
-  was missing or up to 1,800 commits behind (before that fix, three of ten). **Not solved.** We did not establish which planner stage starts those copies.
+  was missing or up to 1,800 commits behind (before that fix, three of ten). [churn.md](churn.md#on-real-machines) has the causes.
 - Wrong guess: a steady p99 of 300 ms instead of 190 ms was taken for a regression of the new fetcher, and
   its single fetch per commit was withdrawn. 0.1.0, restarted on the same machines minutes later, had 290-540 ms. The
   machines had changed, so the withdrawn change may have been harmless.
 - At the full shape, grouping and one request to add a transaction's partitions took the p99 from 670-810 to 375-500 ms,
   together with brokers that replicate in groups of three; we cannot separate the three. Not profiled further.
 - An orderly stop of all 160 workers at once undid the grouping, unlike a crash: each handed its tasks to a standby that was
-  about to leave. **Not solved.**
+  about to leave ([churn.md](churn.md#stopping-all-workers)).
 - A whole series of benchmarks was void, because workers inherited the benchmark's JVM options
   ([collector.md](collector.md)). The peak resident size gave it away.
