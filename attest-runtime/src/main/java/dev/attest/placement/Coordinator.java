@@ -11,6 +11,7 @@ import dev.attest.placement.plan.Move;
 import dev.attest.placement.plan.Plan;
 import dev.attest.placement.plan.Planner;
 import dev.attest.placement.plan.TaskState;
+import dev.attest.runtime.Clock;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,7 +88,7 @@ final class Coordinator {
             return nextPlanMs - nowMs;
         }
         if (isBalanceDue) {
-            nextBalanceMs = nowMs + BALANCE_INTERVAL_MS;
+            nextBalanceMs = Clock.computeNextTickMs(nowMs, BALANCE_INTERVAL_MS);
             if (detector.getObservedMs() >= LoadTracker.WARM_UP_MS) {
                 loads.updateWeights();
             }
@@ -114,7 +115,7 @@ final class Coordinator {
         }
         // A plan costs time in proportion to the tasks; this interval keeps planning to a small share of a core.
         nextPlanMs = nowMs + 5 + context.taskCount() / 40;
-        return nextPlanMs - nowMs;
+        return (plannedChangeCount == countChanges() ? nextBalanceMs : nextPlanMs) - nowMs;
     }
 
     /**

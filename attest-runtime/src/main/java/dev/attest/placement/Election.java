@@ -41,6 +41,7 @@ final class Election {
     private long beaconReadMs;
     private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(-1L);
     private long selectedMs = Long.MIN_VALUE / 2;
+    private long selectedChangeCount = -1;
     private long sentMs = Long.MIN_VALUE / 2;
     private long requestSentMs = Long.MIN_VALUE / 2;
 
@@ -114,7 +115,11 @@ final class Election {
                 || !(isCoordinator() || shouldTakeOver(detector, nowMs))) {
             return;
         }
+        if (isCoordinator() && nowMs - sentMs < beaconIntervalMs && selectedChangeCount == detector.getChangeCount()) {
+            return;
+        }
         selectedMs = nowMs;
+        selectedChangeCount = detector.getChangeCount();
         List<Peer> livePeers = detector.listLivePeers();
         List<WorkerId> succession = selectSuccession(livePeers, nowMs);
         boolean needsReports =

@@ -1,5 +1,6 @@
 package dev.attest.placement;
 
+import dev.attest.runtime.Clock;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
@@ -55,11 +56,12 @@ final class HeartbeatSender {
      */
     long sendIfDue(long nowMs, long beaconOverdueMs) {
         long intervalMs = context.settings().heartbeatIntervalMs();
-        // A report costs time in proportion to its copies.
+        // A report costs time in proportion to its copies. A small one costs less than another step.
         long minIntervalMs =
                 MIN_INTERVAL_MS + (sentReport == null ? 0 : sentReport.copies().size() / 20);
-        if (nowMs - sentMs < minIntervalMs) {
-            return sentMs + minIntervalMs - nowMs;
+        long holdMs = sentMs + minIntervalMs - nowMs;
+        if (holdMs > 0 && (areDetailsRequested || minIntervalMs > 2 * MIN_INTERVAL_MS)) {
+            return holdMs;
         }
         WorkerReport report = context.report().get();
         if (hasChanged(report)) {
@@ -67,8 +69,15 @@ final class HeartbeatSender {
             areDetailsRequested = true;
         }
         areDetailsRequested |= pendingAppend.isCompletedExceptionally();
-        if (hasExited || (!isHeartbeatRequested && !areDetailsRequested && nowMs - sentMs < intervalMs)) {
-            return Math.max(MIN_INTERVAL_MS, sentMs + intervalMs - nowMs);
+        if (hasExited) {
+            return intervalMs;
+        }
+        long dueMs = Clock.computeNextTickMs(sentMs, intervalMs);
+        if (!isHeartbeatRequested && !areDetailsRequested && nowMs < dueMs) {
+            return dueMs - nowMs;
+        }
+        if (holdMs > 0) {
+            return holdMs;
         }
         isWaiting = true;
         if (!pendingAppend.isDone()) {
@@ -76,7 +85,7 @@ final class HeartbeatSender {
         }
         isWaiting = false;
         send(nowMs, report, Math.max(report.stalledMs(), beaconOverdueMs));
-        return intervalMs;
+        return Clock.computeNextTickMs(nowMs, intervalMs) - nowMs;
     }
 
     private void send(long nowMs, WorkerReport report, long stalledMs) {

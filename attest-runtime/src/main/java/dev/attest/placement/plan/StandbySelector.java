@@ -24,7 +24,7 @@ final class StandbySelector {
     void removeSurplusStandbys() {
         for (DraftTask task : draft.tasks) {
             DraftWorker owner = task.owner;
-            if (owner == null || owner.hasFailed()) {
+            if (owner == null || !owner.getStatus().acceptsTasks()) {
                 // The list records which disks hold the task.
                 continue;
             }
@@ -46,6 +46,7 @@ final class StandbySelector {
                 DraftWorker formerOwner = draft.findFormerOwner(task);
                 removable.sort(Comparator.<DraftWorker, Boolean>comparing(worker -> !worker.canRun(task))
                         .thenComparing(worker -> !worker.isCaughtUp(task))
+                        .thenComparing(worker -> worker.getOffset(task) != 0)
                         .thenComparingLong(worker -> worker.isCaughtUp(task) ? 0 : -worker.getOffset(task))
                         .thenComparing(worker -> worker != formerOwner)
                         .thenComparingInt(ranking::computePenalty)
@@ -83,9 +84,11 @@ final class StandbySelector {
     }
 
     private void reuseCopy(DraftTask task, DraftWorker holder) {
+        // A copy reports offset 0 only until it is opened, so each is tried once.
+        long offset = holder.getOffset(task);
         task.standbys.stream()
                 .filter(standby -> standby.isBuildingStandby(task)
-                        && holder.getOffset(task) - standby.getOffset(task) > CopyReport.MAX_CAUGHT_UP_LAG)
+                        && (offset == 0 || offset - standby.getOffset(task) > CopyReport.MAX_CAUGHT_UP_LAG))
                 .findFirst()
                 .ifPresent(task::removeStandby);
         if (task.standbys.size() < draft.state.standbyCount()) {
