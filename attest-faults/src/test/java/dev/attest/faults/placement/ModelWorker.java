@@ -44,7 +44,6 @@ final class ModelWorker extends Loop {
 
     private static final class Copy {
         PhaseName phase = PhaseName.CLOSED;
-        boolean wasOpened;
         long readyMs;
         long acquiredMs;
         Claim claim;
@@ -202,7 +201,6 @@ final class ModelWorker extends Loop {
             return;
         }
         if (copy.phase == PhaseName.CLOSED) {
-            copy.wasOpened = true;
             boolean isEmptyLog = !application.startedPartitions.contains(partition);
             copy.readyMs = getNowMs() + (disk.containsKey(partition) || isEmptyLog ? REPLAY_MS : rebuildMs);
         }
@@ -277,7 +275,7 @@ final class ModelWorker extends Loop {
             reports.add(new CopyReport(
                     partition,
                     copy.phase,
-                    copy.wasOpened ? offset : Math.min(offset, 0),
+                    offset,
                     lag,
                     copy.phase == PhaseName.RUNNING ? copy.inputLag : 0,
                     verdict,

@@ -100,11 +100,17 @@ final class OwnerSelector {
         if (best == null) {
             return;
         }
-        if (best.isCaughtUp(task) || !owner.hasPhase(task, PhaseName.RUNNING)) {
+        if (best.isCaughtUp(task) || !canOwnerRunSoon(task, owner)) {
             task.setOwner(best);
         } else if (task.getDestination() == owner) {
             task.startMove(best, null);
         }
+    }
+
+    private static boolean canOwnerRunSoon(DraftTask task, DraftWorker owner) {
+        return owner.hasPhase(task, PhaseName.RUNNING)
+                || ((owner.hasPhase(task, PhaseName.STANDBY) || owner.hasPhase(task, PhaseName.ACQUIRING))
+                        && !isRestoring(task));
     }
 
     private static void completeMove(DraftTask task, DraftWorker owner, HandoverPacer pacer) {

@@ -225,6 +225,22 @@ class PlannerTest {
     }
 
     @Test
+    void leavingWorkerThatHasJustReceivedTaskRunsItUntilAnotherCopyIsReady() {
+        ModelCluster cluster = startCluster(1, 3, 1, 1);
+        cluster.workers.get(cluster.placements[0].owner()).status = Member.Status.LEAVING;
+        cluster.applyPlan();
+        Worker receiver = cluster.workers.get(cluster.placements[0].owner());
+
+        receiver.status = Member.Status.LEAVING;
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(receiver.id);
+
+        cluster.converge();
+        assertThat(cluster.placements[0].owner())
+                .isEqualTo(cluster.listAvailable().get(0).id);
+    }
+
+    @Test
     void movesTaskOffBlockedCopyForGood() {
         ModelCluster cluster = startCluster(2, 2, 1, 1);
         Worker worker = cluster.workers.get(cluster.placements[0].owner());
