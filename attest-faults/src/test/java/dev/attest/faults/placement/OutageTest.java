@@ -89,6 +89,9 @@ class OutageTest {
         random.setSeed(seed);
         ModelApplication application = startApplication(6);
         List<ModelWorker> workers = application.listLiveWorkers();
+        // A move that began before the first fault would count as a new copy.
+        application.scheduler.runFor(60_000);
+        assertThat(application.hasAllStandbys()).isTrue();
         application.resetCounters();
         for (int round = 0; round < 24; round++) {
             ModelWorker victim = workers.get(round % workers.size());
