@@ -108,7 +108,10 @@ final class Maintenance {
 
     /** A verification runs as a merge. If the task waits for it, it must not wait for recovering tasks. */
     void setVerificationAwaited(boolean isAwaited) {
-        isVerificationAwaited = isAwaited;
+        if (isVerificationAwaited != isAwaited) {
+            isVerificationAwaited = isAwaited;
+            shared.awaitedVerificationCount().addAndGet(isAwaited ? 1 : -1);
+        }
     }
 
     void advance(long nowMs) {
@@ -148,6 +151,7 @@ final class Maintenance {
 
     void close() {
         setRole(CopyRole.UNPLACED);
+        setVerificationAwaited(false);
         Stream.of(flush, merge, load)
                 .filter(Objects::nonNull)
                 .forEach(running -> Objects.requireNonNull(running).job().cancel());
@@ -226,6 +230,7 @@ final class Maintenance {
                 if (tableJob.getCostBytes() == 0) {
                     shared.executor().execute(merge.job());
                 } else {
+                    merge.job().yieldWhile(shared::shouldMergesYield);
                     shared.merges().submitJob(merge.job(), tableJob.getCostBytes());
                 }
                 return;
