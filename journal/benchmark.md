@@ -28,7 +28,8 @@ fault regardless. The table counts those cases and shows the p99 before each fau
 | --- | --- |
 | Payments | 100 million took 6 minutes for attest and 14 for Kafka Streams on six cores, and leave 57 bytes of input per ID on each replica for the model. Kept for throughput, where expiry must be part of the work |
 | `attest load --import` (chosen for stalls) | 334 million IDs with standbys and three replicas in 6 minutes on six cores. The model recognizes an imported ID by inverting the generator, and half of the duplicates repeat one |
-| Writing the peer's changelog directly | Not built: its restore takes 6 µs per ID and copy, and 335 million IDs would need 52 GB |
+| Writing only the peer's changelog | Not built: its restore takes 6 µs per ID and copy, so 67 core-minutes for two copies of 334 million |
+| Writing its changelog, and its RocksDB files from sorted keys (chosen) | 334 million IDs with three replicas in 3 minutes on 16 cores, about as long as attest's import. 26.4 bytes per ID on disk and 31 in the changelog, against 28.6 and 33.2 for a state that has grown. The assignment is unknown beforehand, so all workers get hard links to all tasks |
 
 Workers keep applied import batches for an hour, which was 1.5 times the size of the changelog, so the benchmark deletes
 them. Brokers that stayed on their two cores limited the import to half its rate; unmeasured work now uses all cores.
@@ -43,3 +44,27 @@ them. Brokers that stayed on their two cores limited the import to half its rate
   had begun to replace its copies, and left 7.3 GB on each disk. Every injection now rebuilds in full.
 - In a reused directory, one broker served nearly all requests, since the first to start becomes every partition's leader. The
   benchmark now elects the preferred leaders first; otherwise Kafka would do that five minutes into a series.
+
+## Both systems with the same state
+
+334 million IDs, 25,000 events/s per worker, three threads on three cores per worker, and seven cores for three brokers and
+the clients. The two systems ran on the halves of an otherwise idle machine. Medians, with the worst value:
+
+| Fault | attest (n=10) | Kafka Streams | Seconds per injection |
+| --- | --- | --- | --- |
+| Kill | 1.08 s (1.19) | 7.65 s (9.26, n=7) | 11 and 95 |
+| Pause | 1.08 s (1.14) | 8.18 s (9.41, n=10) | 12 and 39 |
+| Cut-off | 1.11 s (1.16) | 8.31 s (8.98, n=10) | 12 and 35 |
+
+- With those cores the peer's stall is its session timeout and 1 to 3 s, so the earlier 92 s came from our setup. At a third of
+  the rate and the state on one core per worker, it was 11.1 s (n=3).
+- The peer counted as settled once every worker ran a task, possibly before its standbys had caught up. It now reports its lag,
+  and its tasks must be balanced. A killed worker returns too far behind, and waits for a probing rebalance, at least 60 s.
+- **A cut-off** holds a worker's requests and responses in the fault tests' proxy. Only workers pass through it, on a second
+  listener. The first version stalled attest for 0.15 s: its `client.id` did not name the worker, so nothing was held. An
+  injection that holds no request now fails.
+- The peer rebuilds 100 million IDs on one core in 608 and 631 s: 162,000 IDs/s, more than the 106,000 that 5 million gave.
+  The check's idle timeout now grows with the state.
+- Restarts at 25,000 events/s vary between series. Four series of ten with one build on one machine, at 56 million IDs, had
+  medians of 1.28, 2.23, 2.25 and 2.48 s. **Wrong guess:** that the first of them, beside 3.01 s at four times the state, showed
+  a growth of 135%. One series for each size cannot measure that growth.
