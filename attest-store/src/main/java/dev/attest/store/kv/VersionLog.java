@@ -160,8 +160,8 @@ final class VersionLog {
     }
 
     boolean hasKey(long address, byte[] array, int start, int length) {
-        return Arrays.equals(
-                getSegment(address), getKeyStart(address), getValueStart(address), array, start, start + length);
+        return getKeyLength(address) == length
+                && Bytes.areEqual(length, getSegment(address), getKeyStart(address), array, start);
     }
 
     int compareKey(long address, byte[] array, int start, int end) {

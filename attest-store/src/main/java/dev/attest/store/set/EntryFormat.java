@@ -46,6 +46,25 @@ record EntryFormat(long minStamp, int keyBits, int headerBytes) {
         return ((int) header >>> Members.KIND_BITS & ((1 << keyBits) - 1)) - 1;
     }
 
+    /**
+     * Returns the offset after the entries with a dictionary key and a UUID that does not begin with {@code firstWord}.
+     * They all have one size, so no load has to wait for the previous one.
+     */
+    int skipOtherUuids(byte[] array, int start, int end, long firstWord) {
+        int entryBytes = headerBytes + Members.UUID_BYTES;
+        int offset = start;
+        while (offset + entryBytes <= end) {
+            int header = Bytes.getInt(array, offset);
+            if ((header & Members.KIND_MASK) == Members.RAW
+                    || getKeyCode(header) == RunCursor.INLINE_KEY
+                    || Bytes.getLong(array, offset + headerBytes) == firstWord) {
+                break;
+            }
+            offset += entryBytes;
+        }
+        return offset;
+    }
+
     /** Returns the shape of an entry whose header ends at {@code offset}. */
     static int readShape(long header, byte[] array, int offset) {
         int kind = (int) header & Members.KIND_MASK;

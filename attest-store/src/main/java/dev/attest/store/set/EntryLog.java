@@ -161,7 +161,7 @@ final class EntryLog {
         int shape = getShape(offset);
         int code = getKeyCode(offset);
         return shape == other.getShape(otherOffset)
-                && Members.areEqual(
+                && Bytes.areEqual(
                         Members.getLength(shape), array, offset + HEADER_BYTES, other.array, otherOffset + HEADER_BYTES)
                 && other.keys.isKey(
                         other.getKeyCode(otherOffset), keys.getArray(), keys.getOffset(code), keys.getLength(code));

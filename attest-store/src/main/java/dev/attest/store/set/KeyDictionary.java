@@ -2,6 +2,7 @@ package dev.attest.store.set;
 
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
 /** Assigns codes 0, 1, 2 and so on to distinct keys. */
@@ -72,7 +73,7 @@ final class KeyDictionary {
     }
 
     boolean isKey(int code, byte[] array, int offset, int length) {
-        return getLength(code) == length && Members.areEqual(length, keys.getArray(), offsets[code], array, offset);
+        return getLength(code) == length && Bytes.areEqual(length, keys.getArray(), offsets[code], array, offset);
     }
 
     /** Returns the code of the key, or {@link #ABSENT}. */

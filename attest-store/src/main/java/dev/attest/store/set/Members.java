@@ -2,7 +2,6 @@ package dev.attest.store.set;
 
 import dev.attest.store.WindowedSetReader;
 import dev.attest.store.io.Bytes;
-import java.util.Arrays;
 
 /**
  * Packs members losslessly. A packed member is a <em>shape</em>, {@code length << 2 | kind}, and {@code length} bytes.
@@ -52,15 +51,6 @@ final class Members {
         } else {
             System.arraycopy(source, sourceOffset, target, targetOffset, getLength(shape));
         }
-    }
-
-    static boolean areEqual(int length, byte[] left, int leftOffset, byte[] right, int rightOffset) {
-        if (length >= 8 && length <= 16) {
-            long head = Bytes.getLong(left, leftOffset) ^ Bytes.getLong(right, rightOffset);
-            long tail = Bytes.getLong(left, leftOffset + length - 8) ^ Bytes.getLong(right, rightOffset + length - 8);
-            return (head | tail) == 0;
-        }
-        return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
     }
 
     /** Converts 8 digits at a time, and accepts the text only if formatting the digits gives the same bytes. */

@@ -75,7 +75,7 @@ final class PairBatch {
 
     boolean isMember(int index, int shape, byte[] array, int offset) {
         return shape == shapes[index]
-                && Members.areEqual(Members.getLength(shape), packedMembers, offsets[index], array, offset);
+                && Bytes.areEqual(Members.getLength(shape), packedMembers, offsets[index], array, offset);
     }
 
     byte[] getKey(int index) {

@@ -2,6 +2,7 @@ package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +111,13 @@ final class Run {
         byte firstByte = isEmpty ? 0 : pairs.getPackedMembers()[pairs.getMemberOffset(pairIndex)];
         long stamp = SetState.NO_STAMP;
         int end = EntryFormat.readBlockEnd(block, 0);
-        for (int offset = EntryFormat.BLOCK_HEADER_BYTES; offset < end; ) {
+        // Any word is right for a shorter member, which is no UUID.
+        long firstWord = Members.getLength(expectedShape) < Long.BYTES
+                ? 0
+                : Bytes.getLong(pairs.getPackedMembers(), pairs.getMemberOffset(pairIndex));
+        for (int offset = format.skipOtherUuids(block, EntryFormat.BLOCK_HEADER_BYTES, end, firstWord);
+                offset < end;
+                offset = format.skipOtherUuids(block, offset, end, firstWord)) {
             long header = format.readHeader(block, offset);
             int shape = EntryFormat.readShape(header, block, offset + format.headerBytes());
             offset += format.headerBytes() + EntryFormat.getShapeBytes(shape);

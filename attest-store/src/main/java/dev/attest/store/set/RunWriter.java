@@ -170,7 +170,7 @@ final class RunWriter {
         int headerBytes = format.headerBytes();
         return format.clearStamp(format.readHeader(block, lastOffset))
                         == format.clearStamp(format.readHeader(block, blockLength))
-                && Members.areEqual(
+                && Bytes.areEqual(
                         entryBytes - headerBytes, block, lastOffset + headerBytes, block, blockLength + headerBytes);
     }
 

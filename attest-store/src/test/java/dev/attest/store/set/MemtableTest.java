@@ -1,0 +1,51 @@
+package dev.attest.store.set;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One pair has the stamps 1, 2 and 3 in the committed log, the sealed layer and the open layer. */
+class MemtableTest {
+    private final Memtable memtable = new Memtable(PairHasher.FULL);
+    private final PairBatch pair = new PairBatch(PairHasher.FULL);
+
+    @BeforeEach
+    void fillLayers() {
+        pair.addPair("key".getBytes(UTF_8), "member".getBytes(UTF_8));
+        memtable.addPair(pair, 0, 1);
+        ByteWriter section = new ByteWriter(0);
+        SectionCodec.writeSection(SetState.EMPTY, memtable.sealLayer(), section);
+        ByteReader input = new ByteReader(section.toByteArray());
+        SectionCodec.readEntries(input, SectionCodec.readState(input, 1), memtable.getLog());
+        memtable.dropSealedLayer(0);
+        memtable.addPair(pair, 0, 2);
+        memtable.sealLayer();
+        memtable.addPair(pair, 0, 3);
+        assertThat(memtable.findStamp(pair, 0)).isEqualTo(3);
+    }
+
+    @Test
+    void aCommittedLookupIgnoresTheLayers() {
+        assertThat(memtable.findCommittedStamp(pair, 0)).isEqualTo(1);
+    }
+
+    @Test
+    void discardingALayerRevealsTheEntryBelowIt() {
+        memtable.discardOpenLayer();
+        assertThat(memtable.findStamp(pair, 0)).isEqualTo(2);
+        memtable.discardLayers();
+        assertThat(memtable.findStamp(pair, 0)).isEqualTo(1);
+    }
+
+    @Test
+    void theLayersMoveToTheSuccessor() {
+        Memtable successor = memtable.createSuccessor();
+        assertThat(memtable.findStamp(pair, 0)).isEqualTo(1);
+        assertThat(successor.findStamp(pair, 0)).isEqualTo(3);
+        assertThat(successor.findCommittedStamp(pair, 0)).isEqualTo(SetState.NO_STAMP);
+    }
+}
