@@ -70,6 +70,22 @@ class KafkaLogIT extends LogContract {
         }
     }
 
+    /** The broker checks {@code max.message.bytes} again after it has decompressed a batch. */
+    @Test
+    void compressibleRecordsFitATopicThatStoresThemUncompressed() {
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
+            fixture.settings.put("topic.compression.type", "uncompressed");
+            fixture.settings.put("topic.max.message.bytes", "1048588");
+            Log log = fixture.openLog();
+            ProducerRecord<byte[], byte[]> record = LogFixture.createRecord(fixture.getChangelog(0), " ".repeat(1_000));
+
+            fixture.waitFor(fixture.waitFor(log.openWriter(UUID.randomUUID()))
+                    .commit(List.of(), Collections.nCopies(2_000, record)));
+
+            assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).hasSize(2_000);
+        }
+    }
+
     @Test
     void deferredFetchCompletesWithAllRecordsAlsoWhenAPartitionHasNone() {
         try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {

@@ -24,7 +24,7 @@ final class ClientSettings {
     private static final int REQUEST_TIMEOUT_MS = 2_000;
 
     private static final int TRANSACTION_TIMEOUT_MS = 60_000;
-    private static final int BATCH_BYTES = 512 << 10;
+    private static final int BATCH_BYTES = 960 << 10;
 
     private static final int FETCH_BYTES = 2 << 20;
 

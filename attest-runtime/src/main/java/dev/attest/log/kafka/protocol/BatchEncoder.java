@@ -18,7 +18,7 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
  * Encodes one partition's records of a transaction at a time. With LZ4 it compresses each block as it fills, so the
- * buffer stays in the CPU cache, and the size limit applies to the compressed batch.
+ * buffer stays in the CPU cache.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Both buffers are whole arrays.
 final class BatchEncoder {
@@ -38,7 +38,7 @@ final class BatchEncoder {
 
     /**
      * Returns the batches of {@code spans}, which is not empty. Their sequence numbers start at 0. Only a batch of one
-     * record can exceed {@code maxBatchBytes}. {@code nowMs} replaces negative timestamps.
+     * record can exceed {@code maxBatchBytes}, compressed or not. {@code nowMs} replaces negative timestamps.
      */
     List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
         PartitionEncoder encoder =
@@ -61,6 +61,8 @@ final class BatchEncoder {
 
         /** The batch's first records, which have moved from {@link #buffer} to {@link #compressionBuffer}. */
         private int compressedCount;
+
+        private int compressedInputBytes;
 
         /** The position in {@link #buffer} beyond which a record needs {@link #makeRoom}. */
         private int bufferLimit;
@@ -106,7 +108,9 @@ final class BatchEncoder {
                 int requiredBytes = isIncremental
                         ? compressionBuffer.position() + Lz4FrameEncoder.computeMaxBytes(blockBytes)
                         : buffer.position() + maxRecordBytes;
-                if (requiredBytes > maxBatchBytes) {
+                // A broker checks the size again after it has converted a batch to the topic's compression.type.
+                int uncompressedBytes = compressedInputBytes + buffer.position() + blockBytes;
+                if (requiredBytes > maxBatchBytes || (isIncremental && uncompressedBytes > maxBatchBytes)) {
                     sealBatch();
                     isIncremental = compressor.isIncremental();
                 }
@@ -133,6 +137,7 @@ final class BatchEncoder {
                 compressionBuffer = result;
             }
             compressedCount = recordCount;
+            compressedInputBytes += buffer.position() - HEADER_BYTES;
             buffer.position(HEADER_BYTES);
             return true;
         }
@@ -172,6 +177,7 @@ final class BatchEncoder {
             baseSequence += recordCount;
             recordCount = 0;
             compressedCount = 0;
+            compressedInputBytes = 0;
             buffer.position(HEADER_BYTES);
         }
     }

@@ -13,9 +13,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,21 +43,6 @@ class BatchEncoderTest {
     void batchesOfSeveralLz4BlocksDecodeToTheSameRecords(int maxBatchBytes) {
         BatchEncoder encoder = new BatchEncoder(Compression.lz4().build());
         assertThat(checkPartition(encoder, maxBatchBytes)).contains("lz4");
-    }
-
-    @Test
-    void theSizeLimitAppliesAfterLz4Compression() {
-        PackedRecords packed = new PackedRecords();
-        for (int sequence = 0; sequence < 1_000; sequence++) {
-            packed.addRecord(PARTITION.topic(), PARTITION.partition(), 0, null, new byte[1_000], new Header[0]);
-        }
-        assertThat(new BatchEncoder(Compression.lz4().build())
-                        .encodeBatches(
-                                packed.groupByPartition().get(PARTITION),
-                                new ProducerEpoch(7, (short) 3),
-                                100_000,
-                                NOW_MS))
-                .hasSize(1);
     }
 
     /** Returns the codecs of the batches. */
@@ -97,6 +82,9 @@ class BatchEncoderTest {
             assertThat(List.of(batch.producerId(), batch.producerEpoch(), batch.isTransactional()))
                     .isEqualTo(List.of(7L, (short) 3, true));
             assertThat(batch.sizeInBytes() <= maxBatchBytes || batch.countOrNull() == 1)
+                    .isTrue();
+            int uncompressedBytes = DefaultRecordBatch.sizeInBytes(decoded.subList(firstIndex, decoded.size()));
+            assertThat(uncompressedBytes <= maxBatchBytes || batch.countOrNull() == 1)
                     .isTrue();
             codecs.add(batch.compressionType().name);
         }
