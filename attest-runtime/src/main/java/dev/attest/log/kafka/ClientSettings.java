@@ -27,6 +27,7 @@ final class ClientSettings {
     private static final int BATCH_BYTES = 960 << 10;
 
     private static final int FETCH_BYTES = 2 << 20;
+    private static final int CHANGELOG_FETCH_BYTES = 4 << 20;
 
     /** Kafka clients register an MBean under their ID, which must be unique in the process. */
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
@@ -67,6 +68,8 @@ final class ClientSettings {
                 new HashMap<>(Map.of("fetch.max.bytes", FETCH_BYTES, "receive.buffer.bytes", -1));
         if (purpose == LogReader.Purpose.INPUT) {
             defaults.put("max.partition.fetch.bytes", FETCH_BYTES);
+        } else if (purpose == LogReader.Purpose.CHANGELOG) {
+            defaults.put("fetch.max.bytes", CHANGELOG_FETCH_BYTES);
         }
         // Fetch tuning that is meant for input must not delay barriers, claims or heartbeats.
         int intervalMs = switch (purpose) {

@@ -2,7 +2,6 @@ package dev.attest.log.kafka.fetch;
 
 import dev.attest.store.InputPosition;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -117,18 +116,18 @@ final class BatchFilter {
                 byte[] converted = convertLegacyBatch(legacy);
                 nextOffset = legacy.nextOffset();
                 leaderEpoch = legacy.partitionLeaderEpoch();
-                emitBytes(converted);
+                emitBytes(converted, converted.length);
             }
         }
 
         void emitPiece() {
             if (nextOffset > startOffset) {
-                emitBytes(Arrays.copyOfRange(batch.getArray(), pieceStart, pieceEnd));
+                emitBytes(QueueArrays.copyRange(batch.getArray(), pieceStart, pieceEnd), pieceEnd - pieceStart);
             }
         }
 
-        private void emitBytes(byte[] bytes) {
-            target.accept(new CommittedBatches(bytes, startOffset, new InputPosition(nextOffset, leaderEpoch)));
+        private void emitBytes(byte[] bytes, int length) {
+            target.accept(new CommittedBatches(bytes, length, startOffset, new InputPosition(nextOffset, leaderEpoch)));
             startOffset = nextOffset;
             pieceStart = pieceEnd;
         }

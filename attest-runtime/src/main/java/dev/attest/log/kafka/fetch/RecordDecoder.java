@@ -59,7 +59,7 @@ final class RecordDecoder {
         Source(TopicPartition partition, CommittedBatches input) {
             this.partition = partition;
             this.input = input;
-            batch = new BatchView(input.bytes(), 0, input.bytes().length);
+            batch = new BatchView(input.bytes(), 0, input.length());
         }
 
         boolean isFinished() {
@@ -119,6 +119,7 @@ final class RecordDecoder {
             do {
                 if (!batch.advance()) {
                     isFinished = true;
+                    QueueArrays.releaseArray(input.bytes());
                     return;
                 }
             } while (batch.isControlBatch());

@@ -114,6 +114,25 @@ class BatchFilterTest {
     }
 
     @Test
+    void reusedArrayYieldsNoBatchOfALongerResponse() throws IOException {
+        for (int batchCount : List.of(75, 74, 70)) {
+            ByteBuffer response = ByteBuffer.allocate(100_000);
+            for (int offset = 0; offset < batchCount; offset++) {
+                response.put(MemoryRecords.withRecords(
+                                offset, Compression.NONE, new SimpleRecord(batchCount, new byte[1_000]))
+                        .buffer());
+            }
+            List<CommittedBatches> pieces = new ArrayList<>();
+            filter.filterBatches(MemoryRecords.readableRecords(response.flip()), List.of(), 0, pieces::add);
+
+            Cursor.Batch batch =
+                    decoder.new Source(PARTITION, pieces.get(0)).decodeNext(RecordDecoder.MAX_TARGET_BYTES);
+
+            assertThat(batch.records()).hasSize(batchCount).allMatch(record -> record.timestamp() == batchCount);
+        }
+    }
+
+    @Test
     void highlyCompressedBatchIsDecodedOneRecordAtATime() throws IOException {
         SimpleRecord[] records =
                 Collections.nCopies(100, new SimpleRecord(new byte[1 << 20])).toArray(SimpleRecord[]::new);
