@@ -108,3 +108,83 @@ A producer that crafts such IDs can slow its partition down; answers stay right,
 
 On a machine that ran nothing else, five checked rebuilds from 20-event commits took 43.2 to 62.0 s on one core: a median
 of 2.0 million IDs/s. Kafka Streams rebuilt 5 million IDs there at 106,000 a second. The target of 3 million is missed.
+
+## The third attempt
+
+The machine's speed varied by a factor of 1.7 within minutes, at a load average of 20 to 70 on 32 virtual cores. A random
+load took 16 ns from 256 KB and 190 ns from 64 MB, and the first touch of memory about 5 ms per MB.
+
+### Timeline before any change
+
+30 million IDs, 25 s. The only wait is one failure timeout; the search for the rebuild start does not show.
+
+| From, s | Step |
+| --- | --- |
+| 0 | JVM start and the checks on Kafka |
+| 1.1 | The lost worker's failure timeout |
+| 2.3 | Placement. All 12 tasks rebuild; C2 reaches the flush after 8 s and the batch filter after 12 s |
+| 18 | The first task runs. From here on the rebuild gets about half of the core |
+| 25 | The last task runs |
+
+The 10 s that were called fixed are those 2.3 s, C2 (3.2), C1 (1.4), uncompiled code (about 3), and page faults (2 to 3.5).
+
+**Floor.** With warm code, the work that the formats require takes, in ns per ID: socket 12, checksums 5, lz4 15, commit
+hash 11, hashes of keys and pairs 20, filter 6, file writes and syncs 15. That is 85 ns, or 12 million IDs/s. The
+rest is parsing, the key dictionary and the sort.
+
+### Changes
+
+Single runs unless a count is given. None changes a format or drops a check.
+
+| Change | Gain by itself |
+| --- | --- |
+| `BatchView` reads batch headers in place, and the filter copies once | Filter from 17 to 11 ns, and from 37 to 18 in a new JVM's first 10 million IDs; unpacking from 40 to 29 |
+| A flush hashes, sorts and writes each partition in separate loops | From 81 to 68 ns (3 runs) |
+| Partitions of 32 KiB instead of 128 | 5% of a flush (9 runs) |
+| Key lookups in short loops, and a scan of the dictionary after lookups of a quarter of its size | Reading keys from 51 to 35 ns. The loops alone were within the noise |
+| `dontinline` for the steps of applying | C2 from 4.0 to 2.1 s. It had compiled `readEntries` twice to 20 KB, and `applyCommits` to 35 KB |
+| Cached store definitions, explicit `equals`, a varint loop that C2 does not unroll | Not timed alone. Comparisons of names, definitions and hashes were 8 to 16 ns |
+| Memtable arrays have few lengths, and decoded arrays are reused | The old generation held 540 MB after 30 million IDs, and now about that after 70 million |
+| No merges while any owner is rebuilt | Not timed alone. A merge costs about 100 ns per ID, and began while other tasks were still stalled |
+| One poll reads a whole large response | The fetch thread from 0.46 to 0.40–0.46 of the task thread's time |
+| Changelog responses of 4 MiB | From there to 0.34–0.39 |
+| Owners' rebuilds get slices by their remaining bytes | Verdicts came from 29 to 43 s, and now from 39 to 41 s |
+| Queued arrays are reused | Collections in the first 22 s from 2.2 to 0.7 s, with a young generation of 64 MB |
+
+**Ending together is a trade-off.** The first running task brings commits, input fetches and their compilation. In
+alternating runs the longest wait was 45.2 and 54.4 s without the slices, and 48.0, 43.0, 41.1 and 40.3 s with them, which
+is within this machine's noise. The first task waits up to a third longer. A task with less than a quarter of the
+largest one's bytes still ends earlier. If the fetches are the limit, the slices have no effect.
+
+### Result
+
+100 million IDs in 20-event commits, one core, JVM start included, under 2,500 events/s, all results checked. The builds
+alternated on one changelog.
+
+| Load average | Previous build, s | Now, s |
+| --- | --- | --- |
+| 38 to 56, without the 4 MiB responses and the reuse of queued arrays | 65.5, 59.3, 49.6 | 48.0, 43.0, 41.1, 40.3, 33.1 |
+| 22 to 72, on a slower host | 76.9, 71.1, 68.5 | 53.7, 52.9, 55.4, 52.3, 49.1 |
+
+That is 1.3 to 1.4 times as fast. **Only the best run reached 3 million IDs/s, and none 3.2 million.** No run had a
+quiet machine. Intermediate builds took 34.3 to 58.8 s. The second series was stopped after its last check.
+
+The set alone, with one dictionary, both builds sharing one core (2 runs, ns per ID for apply plus flush):
+
+| Workload | Previous build | Now |
+| --- | --- | --- |
+| UUIDs, 20 per commit | 107, 139 | 97, 107 |
+| UUIDs, 2,000 per commit | 107, 108 | 94, 101 |
+| IDs of 28 to 30 bytes, keys of 36 | 131, 161 | 115, 130 |
+
+What remains of a profiled run of 39 s, before the last four changes: flushes 9 s, the fetch thread 5, compilers 4,
+key lookups 3.5, entries 2.3, lz4 and records 2.3, commit hashes and headers 2.2.
+
+### What did not help
+
+- A sleep of 2 ms while a response arrives, to read more at once. The socket's buffer stayed small, and the core idled 5 s.
+- Hashing a flush's entries in chunks after the sort, and hashing a section's entries in a second loop: no gain.
+- `-XX:LoopOptsCount=5` with less inlining cut C2 from 2.5 to 1.6 s, but it affects all code. Not adopted.
+- Wrong guess: that the host disables speculative store bypass. A test loop showed that it does not.
+- Not tried: partitioning entries as they are appended, which would save two passes over memory (about 12 ns), and using
+  the failure timeout to warm up.
