@@ -1,0 +1,50 @@
+# State beyond the memory
+
+**Problem.** No worker had run with more than 300 million IDs, or with a state much larger than its page cache. The store's own benchmark showed a cliff, 11.7 µs per event with a quarter of the filter memory, and batched reads of totals had never shown a gain.
+
+**Method.** `attest bench throughput`, one worker on one core, 16 partitions, every result checked. The billion IDs ran on an idle machine with 32 cores and 125 GB. The rest ran on virtual machines with 4 cores and 16 GB, where an uncached read costs about 30 µs of CPU time. [Sizing](../docs/sizing.md) has the final figures and the commands.
+
+## A billion IDs, before any change
+
+22.3 GB, all of it in the page cache. Each task had 7 to 16 runs above 1 MB.
+
+| Heap | Events/s (n=3) | Peak resident | Longest pause | At 2,500 events/s (n=1) |
+| --- | --- | --- | --- | --- |
+| 6,000 MB | 408,000 to 424,000 | 4.5 GB | 94 ms | 0.17 cores, p99 127 ms |
+| 1,200 MB | 51,000 to 54,800 | 1.0 GB | 109 ms | 0.19 cores, p99 128 ms |
+
+So size alone costs little. The cliff is the filter memory: 1.7 words of 8 per line were affordable, that was rounded down to 1 in every run, and each run then sent 39% of all lookups to its file. With 16 threads, the parallel collector paused the 6,000 MB heap for up to 602 ms.
+
+## Changes
+
+Versions ran alternately on one state, which grows a little with each run.
+
+| Change | Workload | Before | After |
+| --- | --- | --- | --- |
+| Words go to the run where they save most reads per byte, so small runs keep whole filters and nothing is rounded away | `bench store`, 100 million IDs, 4 tasks, a budget of 72 MB as for a billion by default (n=3) | 11.9 to 16.0 µs | 6.1 to 8.5 µs |
+| The same | A budget of 150 MB (n=3) | 2.9 to 4.7 µs | 1.8 to 2.4 µs |
+| Announced keys of a key-value store are read in parallel, 128 at a time | `large-totals`, 3 GB of state, 0.6 to 1.0 GB of page cache (n=2) | 20,500 and 21,500 events/s | 31,800 and 33,400 |
+| The whole group of up to 512 instead | The same (n=2) | 31,800 and 33,400 | 38,000 and 39,200 |
+| Pages of the newest runs come first, the first pages are reserved ahead of the set's filters, and missing pages are read in parallel (measured together) | The same with a heap of 400 MB and 0.3 to 0.6 GB of page cache | 17,500 to 22,500 (n=3) | 23,700 and 26,100 |
+| The last two together | The same state, cached, with a budget of 130 MB (n=2) | 22,000 and 22,200 | 41,300 and 44,900 |
+
+- The whole group is read only when a quarter of a chunk's keys are missing, so a store that fits its cache makes no second pass over the index. With the heap of 400 MB that version gave 32,500 events/s (n=1).
+- Pages had the same share as filters. At 5 GB, where filters lose one word at almost no cost, a tenth of the pages were read again and again: 15% of the processing after a restart.
+- With 7 words in memory, a candidate goes straight to its data block. By calculation that is 3 reads per 100 events instead of 5; it was not timed.
+
+## What remains
+
+With a fifth of the filter memory, about two lookups per event still read a cached filter block, for 2 to 2.5 µs each: 20% of all time is the kernel's copy, 6% the checksum, and most of the rest the system call. A memory map would avoid most of it. It was not built: a page fault in Java code delays every safepoint, so a slow disk would stop the heartbeats, an I/O error would be a signal instead of an exception, and Java 17 frees a deleted mapped file only at a garbage collection.
+
+Uncached totals are limited by CPU time per read, no longer by waiting: the worker's core was 95% busy, against 60% before.
+
+## Inherited tasks
+
+Only the store's accounting had a test. `InheritedTasksIT` now leaves one real worker with 256 tasks, a backlog, and more state to rebuild than its heap holds.
+
+## Wrong guesses
+
+- **That `MemAvailable` can size the ballast.** After the input had been written it was about 500 MB too low, which gave the first system of each pair more memory. The ballast now subtracts exact counters from the total. The rows above with a limited page cache used the old rule.
+- **That 20 s of warm-up is enough.** On a slow core the optimizing compiler took 23% of such a run, which gave 91,000 events/s instead of 215,000 or more.
+- **That any limit is fair if both systems get it.** With 1,600 MB, Kafka Streams left 46 MB of page cache, the machine read 600 MB/s, and its rate fell to 9,200 events/s. That run was discarded.
+- The first allocation gave a tiny run more than 8 words. The store's benchmark found it, and `SetScaleTest` now has such a run.
