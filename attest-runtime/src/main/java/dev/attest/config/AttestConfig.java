@@ -45,6 +45,9 @@ public final class AttestConfig {
 
     private static final String EXACTLY_ONCE = "exactly_once_v2";
 
+    /** The buffers of one processing thread and the fixed memory of 2,048 tasks (journal/large-state.md). */
+    private static final long UNBUDGETED_HEAP_BYTES = 160L << 20;
+
     static final ConfigDef DEFINITION = new ConfigDef()
             .define(
                     BOOTSTRAP_SERVERS,
@@ -107,7 +110,7 @@ public final class AttestConfig {
                     0L,
                     atLeast(0),
                     MEDIUM,
-                    "Memory that the stores of all tasks share. 0 means 3/5 of the maximum heap size.")
+                    "Memory that the stores of all tasks share. 0 means 3/5 of the maximum heap size, or less of a heap below about 1 GB.")
             .define(
                     WRITE_BUFFER_BYTES,
                     LONG,
@@ -217,7 +220,14 @@ public final class AttestConfig {
 
     public long getMemoryBudgetBytes() {
         long budgetBytes = values.getLong(MEMORY_BUDGET_BYTES);
-        return budgetBytes > 0 ? budgetBytes : Runtime.getRuntime().maxMemory() / 5 * 3;
+        return budgetBytes > 0
+                ? budgetBytes
+                : computeDefaultBudgetBytes(Runtime.getRuntime().maxMemory());
+    }
+
+    /** The budget and the other long-lived objects must fit the old generation, which is 3/4 of the heap. */
+    static long computeDefaultBudgetBytes(long heapBytes) {
+        return Math.max(heapBytes / 8, Math.min(heapBytes / 5 * 3, heapBytes / 4 * 3 - UNBUDGETED_HEAP_BYTES));
     }
 
     /** Returns -1 if the number comes from the first output topic. */

@@ -23,6 +23,13 @@ class AttestConfigTest {
     }
 
     @Test
+    void defaultBudgetLeavesRoomForBuffersInASmallHeap() {
+        assertThat(AttestConfig.computeDefaultBudgetBytes(1170L << 20)).isEqualTo(702L << 20);
+        assertThat(AttestConfig.computeDefaultBudgetBytes(400L << 20)).isEqualTo(140L << 20);
+        assertThat(AttestConfig.computeDefaultBudgetBytes(128L << 20)).isEqualTo(16L << 20);
+    }
+
+    @Test
     void appliesDefaults() {
         assertThat(createConfig(Map.of("worker.name", "w")).getWorkerSettings())
                 .isEqualTo(
