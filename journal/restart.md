@@ -33,6 +33,15 @@ same. It could help after `kill -9`, but an evicted page would return unverified
 | `TLABSize=64k`, and a young generation of 64 MB until the first full collection | One core, cold: 9.1 to 6.9 s (5 runs; means 8.5 and 7.5). With default TLABs the first collection came after 5 s, with small ones after 12 s |
 | First-tier thresholds at a quarter, which also saves steady CPU time | One core, `kill -9`: 6.9 to 5.7 s (8 runs). Cold: 6.9 to 7.8 s (5 runs; means 7.5 and 7.7) |
 
+## Results
+
+| `kill -9` on two cores at 2,500 events/s: median of 10, worst | 56 million IDs | 220 million | Growth |
+| --- | --- | --- | --- |
+| Before (bd82b47) | 3.28 s, 5.64 | 4.25 s, 4.99 | 30% |
+| After (cbeaae6, with changes elsewhere) | 2.68 s, 3.32 | 3.09 s, 4.41 | 15%: **missed** |
+
+Both workers ran on one machine and were killed in turn. The small state was on its root disk.
+
 ## Failed
 
 A task has about 9 large runs, so every design that answers before the filters are loaded makes 22,000 probes a second
@@ -44,13 +53,13 @@ at 2,500 events/s, in code that is not compiled yet.
 | Load 3 or 4 of each line's 8 words first | One core 10.3 against 8.3 s; two cores 6.2 against 4.2 s (3 runs) |
 | Keep nothing: sort each batch by hash and stream the filters through one buffer with direct I/O | Never caught up within 21 s (3 runs) |
 | First-tier compiler only; second-tier thresholds at a fifth | Two cores: 4.2 and 4.5 against 4.1 s (3 runs) |
-| Less first-tier inlining; naming the logging provider; a pretenuring threshold of 128 KB | Within the noise |
+| Less first-tier inlining; still lower first-tier thresholds; naming the logging provider; a pretenuring threshold of 128 KB | Within the noise |
 
 Reading the JDK and the class archive ahead was not tried: the first second waits for the disk for only 70 ms.
 
 ## Wrong guesses
 
-- That these machines' power loss empties the whole page cache. It empties only the state disk's, so the runs below drop the rest.
+- That these machines' power loss empties the whole page cache. It empties only the state disk's, so our runs drop the rest.
 - That a restart every 16 s gives independent samples at 25,000 events/s. The worker had not always caught up, and the
   stall rose from 4 to 14 s over a series. Only its verdict times are used above. The one-core figures for truncated
   filters have the same flaw.
