@@ -18,6 +18,8 @@ Four workers, 24 tasks, 5,000 events/s, SIGKILL, at the quietest moment (load av
 
 Killing the coordinator adds one beacon round trip, 9 to 29 ms in four trials, because a deputy has the same verdict at the same time.
 
+On three one-core workers with 50 million IDs and 25,000 events/s each, at a load average of 50, five kills took 86 to 159 ms from the placement to the last task running, and 129 to 243 ms to each new owner's first commit. With a memory budget of 130 MB for 60 million IDs, the slowest of four took 125 ms. A worker that already runs tasks has compiled code, so the second that slow virtual machines took was not reproduced, and nothing was changed for it.
+
 ## Detection
 
 Detection is four fifths of the stall, and it stays. Over 3,290 heartbeats at a load average of 70, live workers' gaps were 200 ms at the median, 258 at p99, 490 at p99.9 and 584 at worst. A full collection on a one-core worker takes about 0.7 s of CPU. A timeout of 600 ms would save 0.4 s and leave no margin. A timeout that adapts to recent gaps fails at the first long pause, so it was not built.

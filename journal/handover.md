@@ -58,7 +58,57 @@ A target first took half as many tasks per plan as it ran. `GroupingTest` then f
 
 The limit is 256 records per thread and needs no rates: it is a measure of queued work. It expires after 30 s because a saturated cluster must be balanced too, and because a merge of two inputs can hold records back for good. A donor's lag defers nothing, since a move relieves it.
 
+## Dry runs of the application
+
+The figures from here on are from `attest bench recovery` with every result checked: three one-core workers, 30 to 50 million IDs, one broker unless noted, and a load average of 25 to 50. Both builds logged each commit and transition.
+
+At 25,000 events/s, moved tasks still stalled for 1.3 s. The slowest move of a rolling restart, 1.66 s:
+
+| Age of the JVM, s | What happened | The task thread's share of the core |
+| --- | --- | --- |
+| 3.9 | The first task arrives. Placement to running takes 80 ms, and the first commit 80 ms more | |
+| 4.4 | Two more tasks. No wait exceeds 0.3 s | 30 to 50% |
+| 5.1 to 5.5 | The first young collection, 385 ms. Two more tasks arrive | 0 |
+| 5.6 to 7.2 | The first background jobs of eleven copies take 40%, and the compilers 25%. About 8,000 events/s are processed | 15 to 20% |
+| 7.2 to 9.5 | C2 takes a third. The tasks catch up | 35 to 50% |
+
+The floor is the protocol, about 0.16 s. In a profile of the first 10 s, 40% of the task thread's time was in the interpreter and 22% in C1 code. So the built-in warm-up was too short, and ran the wrong code for a longer one to help. A move is optional, so all of this can happen before it.
+
+| Option | Why not, or why |
+| --- | --- |
+| More rounds of built-in code | Not run. C2 would optimize for the wrong processor, and the fetcher would stay cold |
+| Sample records from the application | Not run. Their branches differ from real input's, and the fetcher would stay cold |
+| **The application on the real input after the standby's last commit, repeated, with its effects discarded** | Chosen, as an opt-in, because user code can have side effects. It also opens the input connections, encodes batches, and outlasts the first collections and checkpoints |
+
+A copy stops applying its changelog for 250 ms while it has the runs; otherwise its records would become duplicates. A run is as large as the input of that time, so 400 runs scale with the load. The limits were not tuned, and the parts were not timed alone.
+
+| Moved tasks, s | Before | Dry runs | Other tasks, with dry runs |
+| --- | --- | --- | --- |
+| Rolling restart, 25,000/s, three series each | 1.34 (1.02 to 1.66), 1.35 (0.99 to 1.68, profiled), 1.37 (0.85 to 1.80); n=3 each | 0.19 (0.19 to 0.21, n=4), 0.25 (0.21 to 0.32, n=3), 0.27 (0.23 to 0.33, n=5) | 0.19, 0.22, 0.27 |
+| Hand-back after a kill, 25,000/s | 1.81 (0.90 to 1.89, n=3) | 0.19 (0.17 to 0.21, n=4), 0.24 (0.23 to 0.28, n=5) | |
+| Scale out, 25,000/s | | 0.26 (0.22 to 0.28, n=3) | 0.25 |
+| Rolling restart, 2,500/s, three brokers on the workers' six cores | | 0.52 (0.39 to 0.61, n=4) | 0.36 |
+| Hand-back and scale out, the same | | 0.38 (0.35 to 0.41, n=4), 0.36 (n=2) | 0.33 |
+
+Two old series ran before the new ones and one after. The first new figure of a row differs from the old build only by the dry runs; the others include later changes elsewhere.
+
+With three brokers short of CPU, a commit took 60 to 180 ms, and the p99 without faults was 244 ms. The move of 0.61 s was then four transactions in sequence (each owner's one in flight, the old owner's last and the new owner's first) and three appends. Moves between warm workers took as long.
+
+The cost: a new worker is ready 4 to 10 s later, and uses a core meanwhile.
+
+One failure: the first version shared the restore budget, and ended after 1 s without a record. Other copies used up that budget, so one hand-back in four had no warm-up and took 0.93 s. Runs now have their own time slice, and only a fetch that finds no record counts as idle.
+
+## Running tasks beside an owner's rebuild
+
+With no standbys and 40 or 80 million imported IDs, one worker was destroyed. In twelve rebuilds at 2,500 and 25,000 events/s, the p99 of the other tasks rose by a factor of 1.1 to 2.0 (median 1.4) in ten. It rose by 3.6 and 3.7 in the first rebuild of each series, in which the rebuild's code was cold. The target of 1.5 is missed. The long waits were:
+
+- steps of up to 0.3 s, while flushes and C2 left the task thread a quarter of the core. An import's commits are large, and each is applied at once;
+- young collections of 75 to 150 ms while the heap grew;
+- the rebuilt task's first slice, 370 ms, which indexes its full memtable.
+
+Two changes were switched on and off every second or two in eight of those rebuilds, and dropped. The mean p99 of a second was 282 ms with neither (n=5), 251 ms when restores paused after a long step until the running tasks had no input left (n=6), 237 ms with background threads at nice 8 (n=7), and 296 ms with both (n=5). Applying a commit or building the index in slices was not tried.
+
 ## Not solved
 
-- **25,000 events/s on a slow core.** Between the 5th and the 9th second of a new JVM, the first checkpoints and merges take up to 0.3 of the core, C2 up to 0.6, and a young collection up to 0.14 s. Linux shares the core evenly, so when it ran at half speed the tasks fell behind by up to 0.8 s, well after the move. Lower priorities for those threads need `-XX:ThreadPriorityPolicy=1`, which prints a warning for every user but root.
+- **25,000 events/s on a slow core, without dry runs.** Between the 5th and the 9th second of a new JVM, the first checkpoints and merges take up to 0.3 of the core, C2 up to 0.6, and a young collection up to 0.14 s. Linux shares the core evenly, so when it ran at half speed the tasks fell behind by up to 0.8 s, well after the move. Lower priorities for those threads need `-XX:ThreadPriorityPolicy=1`, which prints a warning for every user but root.
 - **Claiming while the old owner releases, or while the coordinator fences,** would save one append and one fetch. It changes the protocol, and was not built: from detection to running now takes 45 to 55 ms here.

@@ -66,6 +66,27 @@ four pauses of one of three brokers, never the active controller, under light lo
   it was wrong: with one of three brokers paused, `listTransactions` first succeeded after 30.0 s instead of 3.5 s (one
   run each). It is set again.
 
+## A killed broker, end to end
+
+`attest bench recovery --faults kill-broker` at 2,500 events/s, with results checked and each retry logged. The stall
+beyond the election follows the CPU time that the brokers get:
+
+| Three brokers, the load and the checker on | Beyond the election, s |
+| --- | --- |
+| Three cores, where commits took 100–250 ms | 1.17 (0.76–1.32, n=5) |
+| Six cores, shared with the workers; p99 without faults 126 ms | 0.56 (0.29–0.82, n=4) |
+
+| Step in the second series | ms after the election |
+| --- | --- |
+| The input fetcher has the new broker list | 20–115 |
+| The blocked transaction commits | 7–295 for 8 of 12 workers; 425–620 for the others |
+| One or two more transactions commit the input that waited | 50–250 more |
+
+In the slow cases the worker mostly waited for a broker's answer. Two transactions in sequence are the floor, because the
+blocked one cannot take more records. Two changes were tried together and reverted: restarting the retry delay when the
+error changes, and `replica.fetch.wait.max.ms=100`, since the slow cases were near that setting's 500 ms. They gave 0.71 s
+(0.45–1.01, n=7) while the machine was busier, and 4 of 21 blocked transactions still took over 500 ms.
+
 ## Fetching
 
 This and the next section describe `KafkaConsumer`, which [a fetcher](fetcher.md) has since replaced.
