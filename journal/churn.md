@@ -50,6 +50,7 @@ stage of each added or removed standby then ran 16 cut-offs of 5 s, and started 
 | --- | --- | --- |
 | A commit's stall was remembered for 5 s after the session had ended. With the 5 s of the cut that made 10, so the worker was evicted just after it had caught up, and all its standbys were replaced | Twice; 50 caught-up standbys removed and 62 started | A thread that neither owns nor holds a task has no stall |
 | A cut-off coordinator's last beacon arrived 3 to 10 s after the network had healed, from a socket that it had closed. It resumed, had not seen its own failure, and regrouped at once | Twice; 16 copies started | Sockets close with `SO_LINGER` 0, and a coordinator's own outage counts as one |
+| The same late beacon can arrive after its author has stopped reading heartbeats. Its new failure detector knew of no outage, and it moved standbys at once | In simulation, for 1 of 8 seeds. A longer set-up of the test, on the wrong guess that the copy preceded the faults, only hid it | The start of reading heartbeats counts as an outage; 20 of 20 seeds pass |
 | A retained copy replaced a rebuild only if it reported offset 0 | **The model reported 0 for every closed copy; a real worker reports its checkpoint.** With that corrected, `OutageTest` showed 14 new copies instead of 0 | Offsets are compared |
 | A returning worker still reported its tasks as running, which counted as caught up | Tasks went back to it before it had a session | Only with a live claim |
 | Each worker was quarantined in turn, and one late heartbeat made two incidents of one | In simulation, up to 22 tasks on a worker whose share is 13 | Incidents count relative to the median worker, and swaps resume after 4 s if all weights are known |

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Outages of workers that keep their disks, with large copies, slow rebuilds, skewed load and input backlogs. */
 class OutageTest {
@@ -84,13 +83,12 @@ class OutageTest {
 
     /** The same processes return each time, so they count as unreliable, and the coordinator is among them. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void repeatedPartitionsAlwaysFindCaughtUpStandbys(int seed) {
+    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "3, 100000"})
+    void repeatedPartitionsAlwaysFindCaughtUpStandbys(int seed, int idleMs) {
         random.setSeed(seed);
         ModelApplication application = startApplication(6);
         List<ModelWorker> workers = application.listLiveWorkers();
-        // A move that began before the first fault would count as a new copy.
-        application.scheduler.runFor(60_000);
+        application.scheduler.runFor(idleMs);
         assertThat(application.hasAllStandbys()).isTrue();
         application.resetCounters();
         for (int round = 0; round < 24; round++) {

@@ -181,7 +181,7 @@ class PlannerTest {
         assertThat(cluster.placements[0].standbys()).containsExactly(holder.id);
     }
 
-    /** A restarted worker reports offset 0 for a copy until a placement makes it open the files. */
+    /** A restarted worker reports offset 0 for a copy until it has opened the files. */
     @Test
     void replacesRebuildingStandbyByUnopenedCopyOfRestartedWorker() {
         ModelCluster cluster = startCluster(1, 2, 1, 1);
