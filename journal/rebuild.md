@@ -169,6 +169,9 @@ alternated on one changelog.
 That is 1.3 to 1.4 times as fast. **Only the best run reached 3 million IDs/s, and none 3.2 million.** No run had a
 quiet machine. Intermediate builds took 34.3 to 58.8 s. The second series was stopped after its last check.
 
+20 million IDs in commits of 2,000 events gained little: 18.7, 14.9 and 18.5 s against 20.9, 15.7 and 18.2 s, alternating
+and checked, at a load average of 36. That case was not profiled.
+
 The set alone, with one dictionary, both builds sharing one core (2 runs, ns per ID for apply plus flush):
 
 | Workload | Previous build | Now |
