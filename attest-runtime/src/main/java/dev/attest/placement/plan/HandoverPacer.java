@@ -19,6 +19,9 @@ final class HandoverPacer {
 
     private static final long MAX_INPUT_LAG_PER_THREAD = 256;
 
+    /** A new owner's first reads are uncached, so a batch ends with the task that reaches this much state. */
+    private static final long BATCH_BYTES_PER_THREAD = 320L << 20;
+
     /** After this many plans, about 30 s, a move ignores the lag: a cluster that never catches up is balanced too. */
     static final int MAX_DEFERRAL_COUNT = 60;
 
@@ -26,6 +29,7 @@ final class HandoverPacer {
     private static final class Allowance {
         final boolean isBehind;
         long remainingCount;
+        long remainingBytes;
 
         Allowance(DraftWorker target) {
             long runningCount = 0;
@@ -36,6 +40,7 @@ final class HandoverPacer {
             }
             isBehind = inputLag > MAX_INPUT_LAG_PER_THREAD * target.member.threadCount();
             boolean isAcquiring = target.tasks.stream().anyMatch(task -> task.owner == target && isInHandover(task));
+            remainingBytes = BATCH_BYTES_PER_THREAD * target.member.threadCount();
             remainingCount = isAcquiring ? 0 : Math.max(target.member.threadCount(), 2 * runningCount);
         }
     }
@@ -61,7 +66,9 @@ final class HandoverPacer {
             Allowance allowance = allowances.computeIfAbsent(target, Allowance::new);
             if (allowance.isBehind && task.deferralCount < MAX_DEFERRAL_COUNT) {
                 task.deferralCount++;
-            } else if (remainingCount > 0 && allowance.remainingCount > 0) {
+            } else if (remainingCount > 0 && allowance.remainingCount > 0 && allowance.remainingBytes > 0) {
+                allowance.remainingBytes -=
+                        Objects.requireNonNull(target.getCopy(task)).diskBytes();
                 task.setOwner(target);
                 remainingCount--;
                 allowance.remainingCount--;

@@ -2,7 +2,7 @@ package dev.attest.store.table;
 
 /** One task's use of a {@link MemoryPool}. Closing or wiping the task releases all of it. Thread-safe. */
 public final class MemoryAccount implements AutoCloseable {
-    /** Standby accounts, which serve no lookups, share only the elastic memory that the active ones leave. */
+    /** In a severe shortage standby accounts, which serve no lookups, share only the elastic memory that the active ones leave. */
     public enum Priority {
         ACTIVE,
         STANDBY

@@ -10,6 +10,14 @@ import org.slf4j.LoggerFactory;
 public final class MemoryPool {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryPool.class);
 
+    /** Below this share for all, active accounts gain priority, gradually so that no small change reloads everything. */
+    private static final double MIN_EQUAL_SHARE = 0.75;
+
+    private static final double TRANSITION_WIDTH = 0.125;
+
+    /** The whole demand, and the margin that a filter needs to grow. */
+    private static final double MAX_USEFUL_SHARE = 1.05;
+
     private final long limitBytes;
     private final AtomicLong warningThresholdBytes;
     private final @Nullable MemoryPool lender;
@@ -72,14 +80,19 @@ public final class MemoryPool {
         }
     }
 
+    /** A slight shortage is shared equally, so that a failover reloads and truncates nothing (journal/failover.md). */
     double getElasticShare(MemoryAccount.Priority priority) {
-        double freeBytes = (double) (limitBytes - usedBytes.get());
+        double freeBytes = (double) Math.max(0, limitBytes - usedBytes.get());
         long activeBytes = activeDemandBytes.get();
-        return Math.max(
-                0,
-                priority == MemoryAccount.Priority.ACTIVE
-                        ? freeBytes / Math.max(1, activeBytes)
-                        : (freeBytes - activeBytes) / Math.max(1, standbyDemandBytes.get()));
+        long standbyBytes = standbyDemandBytes.get();
+        double equalShare = freeBytes / Math.max(1, activeBytes + standbyBytes);
+        double prioritizedShare = priority == MemoryAccount.Priority.ACTIVE
+                ? freeBytes / Math.max(1, activeBytes)
+                : Math.max(0, freeBytes - activeBytes) / Math.max(1, standbyBytes);
+        double priorityWeight = Math.max(0, (MIN_EQUAL_SHARE - equalShare) / TRANSITION_WIDTH);
+        return priorityWeight >= 1
+                ? prioritizedShare
+                : equalShare + priorityWeight * (Math.min(MAX_USEFUL_SHARE, prioritizedShare) - equalShare);
     }
 
     private long getIdleBytes() {
