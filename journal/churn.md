@@ -66,5 +66,6 @@ other. Its first line now shows standbys that have not caught up.
 
 Each worker handed its tasks to one that got its signal a moment later. Delaying every handover by a timeout solves that,
 but slows each step of a rolling restart from 0.3 to 1.3 s, which `FailoverTest` refused. So handovers wait only once three
-workers are leaving, and the last placement names the former owner first. A task that is handed over twice can still end
-elsewhere: one of 78 in the one such simulation that we examined; five of seven seeds had some.
+workers are leaving, and the last placement names the former owner first. The test passed with one seed, and failed with 15 of 24: a leaving
+worker that was still acquiring a task passed it on at once, even to a worker without a copy. It now runs the task until
+another copy is ready, and all 24 pass.

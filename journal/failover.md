@@ -60,3 +60,27 @@ One bug: a candidate that read a competitor's beacon stopped reading heartbeats,
 ## Not done
 
 A sole worker's restart spends about 0.3 s between joining and placement on the busy machine, mostly in opening a consumer. Skipping the election when the beacon names only its own directory would save part of that, at the price of a second way to become coordinator.
+
+## On one-core machines with 5 to 6 GB each
+
+Six workers at 2,500 events/s each. Two machines were about half as fast as the rest. Each row is one series, with checked results.
+
+**A timeout of 700 ms** gave no false failover in 11 minutes with 23 faults, but a worker that had just restarted was silent
+for 689 ms. The stalls, 1.2 to 3.6 s, were no shorter, because other causes dominated. It stays at 1 s.
+
+A profile of each second showed those causes. On the slow machines, merges took 35 to 55% of the samples during a failover,
+the compilers up to 30%, and the task thread 12%: only new merges waited for a recovery, while queued ones went on. Also, the
+filters of 5 GB just exceed their budget. Owners had priority, so each promotion read its filters again and copied those of
+the standbys to truncate them, all into pages that cost 5 ms per MB at first use.
+
+| Same schedule: five power losses and a cut-off | Stalls, s | Hand-backs over 0.7 s |
+| --- | --- | --- |
+| Before (the first four faults, with the profiler) | 1.8, 2.3, 2.2, 1.6 | 2.9, 2.2 |
+| `MergePacer`: a running merge yields during a recovery | 1.9, 1.7, 4.5, 1.9, 1.8, 1.7 | 2.7, 1.9, 2.0 |
+| Also equal filter shares in a slight shortage, and at most about 320 MiB per batch of handovers | 2.6, 1.4, 1.7, 1.7, 1.8, 1.7 | 0.8, 1.8 |
+
+The pacer showed no gain by itself; it stays because the profile shows the cost. The 4.5 s is a coordinator's power loss while
+another worker was taking nine tasks within a second, which led to the limit on batches.
+
+Lower priorities for the background threads need `-XX:ThreadPriorityPolicy=1`, so a library user would not get them, and a
+starved thread would delay every safepoint.
