@@ -58,4 +58,6 @@ showed a median wait of 136 ms and a p99 near 300 ms, against 120 and 190 for th
 commit, but the two builds differed in other ways too. The p99 ranks above this CPU target, which the rest misses anyway:
 the task thread takes 50 to 65, the writer 35 to 45, the compilers 45 and the stores' background work 20.
 
+A commit that waits for that fetch has [since been adopted](steady-cpu.md).
+
 Standbys are fetched every 100 ms until a barrier is expected, and heartbeats every 10 ms. Neither gain was measured.
