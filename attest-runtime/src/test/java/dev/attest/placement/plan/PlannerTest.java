@@ -304,6 +304,22 @@ class PlannerTest {
     }
 
     @Test
+    void endsHandoverBatchAtItsByteLimit() {
+        ModelCluster cluster = startCluster(20, 1, 1, 1);
+        Worker added = cluster.addWorkers(1).get(0);
+        for (int round = 0; round < 100; round++) {
+            added.copies.replaceAll((partition, copy) -> copy.phase() != PhaseName.STANDBY
+                    ? copy
+                    : new CopyReport(partition, copy.phase(), copy.changelogOffset(), 0, 0, null, false, 0, 200 << 20));
+            int previousCount = cluster.listTasks(added).size();
+            cluster.applyPlan();
+            assertThat(cluster.listTasks(added)).hasSizeLessThanOrEqualTo(previousCount + 2);
+            cluster.advanceWorkers();
+        }
+        assertThat(cluster.listTasks(added)).hasSizeBetween(8, 10);
+    }
+
+    @Test
     void defersHandoversToWorkerThatIsBehindButNotForEver() {
         ModelCluster cluster = startCluster(8, 1, 1, 1);
         Worker added = cluster.addWorkers(1).get(0);
