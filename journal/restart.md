@@ -30,7 +30,7 @@ same. It could help after `kill -9`, but an evicted page would return unverified
 | Plain worker options are parsed without picocli; filters are verified and decoded in the read buffer | Join 0.95 to 0.83 s; join to last verdict 1.55 to 1.12 s (3 runs, one core of a shared machine, unchecked) |
 | Without standbys, tasks are opened and loaded during the checks on Kafka | Two cores, cold: last verdict 2.95 to 2.56 s, stall 4.79 to 4.54 s (4 runs). None expected on one core |
 | Those tasks have an owner's share of the memory until they are placed | Last verdict 2.3 s (15 runs, next series). The heap had held 130–230 MB of filters that were loaded twice or truncated |
-| `TLABSize=64k`, and a young generation of 64 MB until the first full collection | One core, cold: 9.1 to 6.9 s (5 runs; means 8.5 and 7.5). With default TLABs the first collection came after 5 s, with small ones after 12 s |
+| `TLABSize=64k`, and a young generation of 64 MB until the first full collection | One core, cold: 9.1 to 6.9 s (5 runs; means 8.5 and 7.5). With default TLABs the first collection came after 5 s, with small ones and a lower pretenuring threshold after 12 s |
 | First-tier thresholds at a quarter, which also saves steady CPU time | One core, `kill -9`: 6.9 to 5.7 s (8 runs). Cold: 6.9 to 7.8 s (5 runs; means 7.5 and 7.7) |
 
 ## Results
@@ -41,6 +41,14 @@ same. It could help after `kill -9`, but an evicted page would return unverified
 | After (cbeaae6, with changes elsewhere) | 2.68 s, 3.32 | 3.09 s, 4.41 | 15%: **missed** |
 
 Both workers ran on one machine and were killed in turn. The small state was on its root disk.
+
+| Real power loss: median, worst | One core, 2,500/s | Two cores, 25,000/s |
+| --- | --- | --- |
+| Stall before (bd82b47, 3 runs) | 10.5 s, 13.0 | 4.41 s, 4.78 |
+| Stall after (3d46723, 10 runs) | 7.2 s, 11.0: **missed** | 3.06 s, 3.31 |
+| The same with the 0.8–1.5 s until the test launched the worker | 8.1 s, 12.1 | 4.0 s, 4.4 |
+
+No task was rebuilt, and all 33 million results were correct.
 
 ## Failed
 
@@ -63,3 +71,6 @@ Reading the JDK and the class archive ahead was not tried: the first second wait
 - That a restart every 16 s gives independent samples at 25,000 events/s. The worker had not always caught up, and the
   stall rose from 4 to 14 s over a series. Only its verdict times are used above. The one-core figures for truncated
   filters have the same flaw.
+- That an import has ended when the state stops growing fast. On the shared machine, payments started without a check of
+  the import's lag. The checker reported 4,059 wrong results; those that it listed were imported IDs accepted in the first
+  seconds, and the totals after them. That history was then used for timing only. The other runs waited for a lag of 0.
