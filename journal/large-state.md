@@ -23,6 +23,7 @@ Versions ran alternately on one state, which grows a little with each run.
 | --- | --- | --- | --- |
 | Words go to the run where they save most reads per byte, so small runs keep whole filters and nothing is rounded away | `bench store`, 100 million IDs, 4 tasks, a budget of 72 MB as for a billion by default (n=3) | 11.9 to 16.0 µs | 6.1 to 8.5 µs |
 | The same | A budget of 150 MB (n=3) | 2.9 to 4.7 µs | 1.8 to 2.4 µs |
+| The same, with all other changes since bd82b47 | A real worker, 270 million IDs, a budget of 200 MB (n=3) | 34,100 to 39,000 events/s | 76,700 to 113,000 |
 | Announced keys of a key-value store are read in parallel, 128 at a time | `large-totals`, 3 GB of state, 0.6 to 1.0 GB of page cache (n=2) | 20,500 and 21,500 events/s | 31,800 and 33,400 |
 | The whole group of up to 512 instead | The same (n=2) | 31,800 and 33,400 | 38,000 and 39,200 |
 | Pages of the newest runs come first, the first pages are reserved ahead of the set's filters, and missing pages are read in parallel (measured together) | The same with a heap of 400 MB and 0.3 to 0.6 GB of page cache | 17,500 to 22,500 (n=3) | 23,700 and 26,100 |
@@ -41,6 +42,12 @@ Uncached totals are limited by CPU time per read, no longer by waiting: the work
 ## Inherited tasks
 
 Only the store's accounting had a test. `InheritedTasksIT` now leaves one real worker with 256 tasks, a backlog, and more state to rebuild than its heap holds.
+
+A harder run **died**: one worker with a heap of 400 MB rebuilt 2,048 tasks with 100 million IDs under a backlog, and ran out of heap at task 1,985. Buffers and the fixed memory of those tasks take 120 to 150 MB beyond the stores' budget. Large arrays are allocated only in the old generation, 3/4 of the heap, and a budget of 3/5 left 66 MB of it; the default heap leaves 198 MB. The default budget now leaves at least 160 MB, which changes only heaps below about 1 GB. With that budget the same heap ran all 2,048 tasks while it rebuilt 467 of them, with at most 286 MB live (n=1). The rebuild of all tasks was not repeated.
+
+## The peer's partitions
+
+Kafka Streams opens 14 files for each partition before it has written a table. Under a limit of 20,000, 1,536 partitions failed to open. 1,280 took 17,978 descriptors, which leaves too few for one table per store, so that run was stopped. 1,024 fit.
 
 ## Wrong guesses
 
