@@ -46,7 +46,7 @@ public final class Deployment implements AutoCloseable {
                 topic.name(),
                 topic.partitionCount());
         output = new Topic(cluster, job.getOutputTopic(), job.partitionCount());
-        cluster.createTopic(output.name(), job.partitionCount());
+        output.createIfAbsent();
         directory = Files.createDirectories(testbed.getDirectory().resolve(job.applicationId()));
     }
 

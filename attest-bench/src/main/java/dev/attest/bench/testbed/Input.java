@@ -35,7 +35,7 @@ public final class Input {
         this.importedIdCount = importedIdCount;
         String suffix = importedIdCount == 0 ? "" : "-" + importedIdCount;
         topic = new Topic(testbed.getCluster(), name + "-" + liveIdCount + suffix, partitionCount);
-        testbed.getCluster().createTopic(topic.name(), partitionCount);
+        topic.createIfAbsent();
     }
 
     public Topic getTopic() {

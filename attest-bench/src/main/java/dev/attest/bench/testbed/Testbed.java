@@ -18,6 +18,14 @@ public final class Testbed implements AutoCloseable {
     /** With fewer IDs per window, event time would overtake the clock in a long run. */
     private static final long MIN_LIVE_ID_COUNT = 100_000;
 
+    private static final int SEGMENT_BYTES = 64 << 20;
+
+    /**
+     * A full segment's time index, at 12 bytes per 4 KiB. A broker maps two sparse files of this size per partition, and
+     * read-ahead loads their zeros: with the default of 10 MiB, up to 100 GB of page cache at 2,048 partitions.
+     */
+    private static final int INDEX_BYTES = 12 * (SEGMENT_BYTES / 4096 + 1);
+
     private final Path directory;
     private final boolean isTemporary;
     private final Cores allCores = Cores.readAllowed();
@@ -53,7 +61,8 @@ public final class Testbed implements AutoCloseable {
                 .withJvmOptions(List.of("-Xms1g", "-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"))
                 // Event time is years behind the clock.
                 .withProperty("log.retention.ms", "-1")
-                .withProperty("log.segment.bytes", String.valueOf(64 << 20))
+                .withProperty("log.segment.bytes", String.valueOf(SEGMENT_BYTES))
+                .withProperty("log.index.size.max.bytes", String.valueOf(INDEX_BYTES))
                 .withProperty("log.retention.check.interval.ms", "5000")
                 .withProperty("log.initial.task.delay.ms", "5000")
                 .withProperty("log.segment.delete.delay.ms", "1000")

@@ -19,6 +19,15 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The offsets, record counts and size of one topic. */
 public record Topic(LocalCluster cluster, String name, int partitionCount) {
+    /**
+     * Creates a topic whose segments roll only by size. A broker compares {@code segment.ms} with record timestamps, so
+     * its default would add one open file per partition for each window of event time.
+     */
+    void createIfAbsent() {
+        ClusterAdmin.createTopic(
+                cluster.getAdmin(), name, partitionCount, Map.of("segment.ms", String.valueOf(Long.MAX_VALUE)));
+    }
+
     /** Returns the last stable offsets. */
     public Map<TopicPartition, Long> listEndOffsets() {
         Map<TopicPartition, OffsetSpec> request = new HashMap<>();
