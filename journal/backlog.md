@@ -68,7 +68,7 @@ Two million live IDs, from an empty state, 16 to 26 s after the start, with a pr
 
 2,048 partitions were not measured: with 8,206 partitions in all, the broker exceeded the limit of 20,000 open files. With
 512, both builds stayed below 10,000 events/s after 30 s with their cores half idle. The broker had just created
-thousands of partitions on two shared cores, but the cause was not traced.
+thousands of partitions on two shared cores. [many-partitions.md](many-partitions.md) has the later analysis.
 
 ## The hot merchant
 
