@@ -76,7 +76,7 @@ class ChaosIT {
 
             ClientHistory history;
             CheckReport report;
-            try (FaultInjector injector = new FaultInjector(brokers, job, workers);
+            try (FaultInjector injector = new FaultInjector(brokers, job, workers, 128 + 15);
                     RecordingReader reader = new RecordingReader(servers, job.getOutputTopic());
                     RecordedLoad load = new RecordedLoad(servers, job.getInputTopic(), WORKLOAD, EVENTS_PER_SECOND)) {
                 Random random = new Random(SEED);

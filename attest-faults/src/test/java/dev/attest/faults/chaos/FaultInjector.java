@@ -33,13 +33,16 @@ final class FaultInjector implements AutoCloseable {
     private final ProxiedCluster brokers;
     private final PaymentsJob job;
     private final List<ChildProcess> workers;
+    private final int expectedExitCode;
     private final List<Lock> workerLocks;
     private final StatusSource statusSource;
 
-    FaultInjector(ProxiedCluster brokers, PaymentsJob job, List<ChildProcess> workers) {
+    /** {@code expectedExitCode} is that of a worker after SIGTERM. */
+    FaultInjector(ProxiedCluster brokers, PaymentsJob job, List<ChildProcess> workers, int expectedExitCode) {
         this.brokers = brokers;
         this.job = job;
         this.workers = workers;
+        this.expectedExitCode = expectedExitCode;
         workerLocks =
                 Stream.<Lock>generate(ReentrantLock::new).limit(workers.size()).toList();
         statusSource = new StatusSource(brokers.cluster().getBootstrapServers(), job.getApplicationId());
@@ -183,9 +186,9 @@ final class FaultInjector implements AutoCloseable {
         process.resume();
     }
 
-    private static void restartGracefully(ChildProcess worker) {
+    private void restartGracefully(ChildProcess worker) {
         worker.requireAlive();
-        assertThat(worker.stop()).as("exit code after SIGTERM").isEqualTo(128 + 15);
+        assertThat(worker.stop()).as("exit code after SIGTERM").isEqualTo(expectedExitCode);
         worker.start();
     }
 

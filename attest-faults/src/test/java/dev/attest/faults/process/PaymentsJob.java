@@ -195,7 +195,11 @@ public final class PaymentsJob implements AutoCloseable {
 
     /** Sends the workload's next events. */
     public void sendEvents(long eventCount) {
-        recordLoad(LoadGenerator.run(createLoadSettings().setRange(sentCount, eventCount)));
+        sendEvents(eventCount, UnaryOperator.identity());
+    }
+
+    public void sendEvents(long eventCount, UnaryOperator<LoadSettings> customizer) {
+        recordLoad(LoadGenerator.run(customizer.apply(createLoadSettings().setRange(sentCount, eventCount))));
     }
 
     /** Waits for the result of every input so far, and asserts that all are correct. */
