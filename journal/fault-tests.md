@@ -100,6 +100,27 @@ These runs check answers, not the length of stalls. Seed 102 twice injected no f
 | `LoadTrackerTest` runs 62 s, not 6 | No: it showed that an overloaded task went unweighed for a minute | No | Commit ef65752 fixed the tracker and restored the 6 s |
 | `GroupingTest` waits 30 s after an outage | Incomplete: it still passes, but ends its check before the delayed moves | No: tasks could return 30 s late | It checks both before and after the delay |
 
+## The check with backlogs
+
+A third independent check ran on the product code of commit 612b1ec. That code runs backlogged tasks one at a time, parses batches in recycled buffers, compresses output block by block and dry-runs the application on standbys. No fault test reached a lag of 65,536, so `BacklogChaosIT` is new. An open transaction hides a million events until all are sent; the fault begins after the first results. Every fault below began while a task still had such a lag.
+
+| Run, on four or five shared cores | Seed | Faults | Results | Takeovers | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `ChaosIT`, 4.2.2, extended | 201 | 62 | 287,750 | 101 | 0 |
+| `ChaosIT`, 4.4.0, extended | 203 | 93 | 504,100 | 221 | 0 |
+| `RollingUpgradeIT` from bd82b47 | 202 | 8 | 396,150 | 68 | 0 |
+| Backlogs: 1 thread, 160 MB heap, 4 MiB budget, uncompressed input | 211 | 12 | 12,233,416 | 66 | 0 |
+| The same; from here on with mixed codecs and batch sizes, and aborted input | 211 | 12 | 10,966,520 | 78 | 0 |
+| 3 threads, 256 MB heap, 8 MiB budget | 212 | 12 | 11,142,442 | 62 | 0 |
+| 1 thread, 1,200 MB heap, no standbys | 213 | 12 | 10,957,570 | 63 | 0 |
+| 3 threads, 192 MB heap | 214 | 12 | 10,998,204 | 91 | 0 |
+
+- **One more run failed, because the test was wrong.** The first run of seed 211 expected exit code 143 after SIGTERM at its last fault. That is right for the library workers of `ChaosIT`, but `attest payments` is documented to exit with 0. Each test now names its exact code; a second reader approved that. The fourth row repeats the run with the same seed and workload. The failed run's logs showed that the budget truncated the filters.
+- **Another LZ4 decoder.** After each backlog run in the table, a temporary step read the output with kcat and with Kafka's consumer. The checksums of the keys and values of each partition were equal.
+- **Simulation:** 2,000 seeds from 300,001 with 67,877 crashes passed.
+- **Mutations:** all 42 patches apply. These 16 were run and caught: `warm-up-discarded`, `apply-after-commit`, `barrier`, `read-isolation`, `record-rollback`, `commit-before-release`, `fence`, `fetch-abort-start`, `fetch-checksum`, `fetch-stale-response`, `fetch-start-offset`, `rebuild-end`, `block-checksum`, `lost-tail-check`, `manifest-checksum` and `search-before-wipe`. The last was caught at seed 751, beyond those of `SimulationTest`.
+- **Not run:** the other 26 mutations, of which the four of `ConsumerComparisonIT` touch changed files, and `EpochExhaustionIT`. Nothing here checks the times in `docs/placement.md` or counts dry runs. The proxy holds requests that it has already received, so no run shows that `SO_LINGER` discards unsent ones.
+
 ## Not covered
 
 The controller quorum does not go through the proxy, so only pauses and kills cut a broker off from it. The chaos test keeps the default window and truncation delay, so nothing expires or is truncated in it; the simulation covers both. The seed does not fix the processes' timing, so a failure is studied from its kept logs, not replayed.
