@@ -62,6 +62,10 @@ fix for [full disks](disk-space.md): a former owner's copy is closed for a momen
 copy. One slow machine had applied only half of the import to its standbys, and `attest status` counted them like any
 other. Its first line now shows standbys that have not caught up.
 
+**Wrong guess: that a copy which `OutageTest` counted had begun before the first fault.** A longer set-up made the test pass,
+and a review refused that edit. A late beacon had made a worker coordinator after it had stopped reading heartbeats, so its new
+detector knew of no outage. Such a coordinator now delays new copies too, and the test has its original timing.
+
 ## Stopping all workers
 
 Each worker handed its tasks to one that got its signal a moment later. Delaying every handover by a timeout solves that,

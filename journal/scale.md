@@ -54,3 +54,17 @@ its CPU in the kernel: the first touch of any page costs 3-4 ms per MB on these 
   about to leave ([churn.md](churn.md#stopping-all-workers)).
 - A whole series of benchmarks was void, because workers inherited the benchmark's JVM options
   ([collector.md](collector.md)). The peak resident size gave it away.
+
+## A quarter of the shape
+
+The aim was a real power loss of a tenth of the workers, which the full shape had only emulated. With standbys in other
+zones, a zone's loss cost no more than one worker's.
+
+**The steady p99 was 720 ms, against 375-500 at the full shape, and we did not establish why.** Brokers used 2.4 of their
+3 cores, against 1.8 in the first series, and each had a fifth more events. Of the segments that one broker received, half came
+from the load generators and checkers, and over a quarter from its followers. Half as many producers with `linger.ms=50` took
+the median from 320 to about 230 ms, but the p99 only to 660. A regression is not ruled out: the machine time ran out before the
+earlier commit had run there. On six workers, the two commits had 249 and 244 ms.
+
+- `attest load --import` ignores `--threads`, and one process reached 1.4 million IDs/s. Eight reached about 4.5 million.
+- An orderly stop of all 40 workers left each with 12 or 13 tasks on one or two brokers.
