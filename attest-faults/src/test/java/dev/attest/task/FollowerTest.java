@@ -13,6 +13,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.program.Program;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputProgress;
@@ -72,6 +73,33 @@ class FollowerTest {
             assertThat(copy.open().isComplete()).isTrue();
             assertThat(follower.hasPassedBarrier()).isTrue();
         }
+    }
+
+    /** The copy can be the last one of commits that the log has lost. */
+    @Test
+    void outdatedCopyIsKeptIfTheLogLacksTheRebuildStart() {
+        LogMonitor monitor = startMonitor();
+        TaskStore otherOwners = createCopy(monitor).open();
+        LocalCopy copy = createCopy(monitor);
+        Changelog changelog = new Changelog(partition, log, log.openReader(LogReader.Purpose.CHANGELOG), host);
+        appendCommit(otherOwners);
+        try (Follower follower = new Follower(copy, changelog, host)) {
+            applyCommitsUpTo(follower, 1);
+        }
+        CommitPoint lastCommit = copy.getLastCommit();
+        appendCommit(otherOwners);
+        cluster.getPartition(partition).deleteBefore(lastCommit.offset() + 1);
+
+        try (Follower follower = new Follower(copy, changelog, host)) {
+            for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs++) {
+                host.hasBudget = true;
+                follower.advance();
+                scheduler.runFor(1);
+            }
+        }
+
+        assertThat(copy.getRebuildReason()).contains("older than the log start");
+        assertThat(copy.open().getLastCommit()).isEqualTo(lastCommit);
     }
 
     private LogMonitor startMonitor() {

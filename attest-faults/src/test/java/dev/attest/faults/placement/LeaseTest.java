@@ -81,6 +81,20 @@ class LeaseTest {
         assertThat(changelog.getLastStableOffset()).isGreaterThan(barrierOffset);
     }
 
+    @RepeatedTest(SEED_COUNT)
+    void claimStaysUntilItsSessionIsFenced() {
+        log.getConnection().setRoutesDown(route -> route.kind() == Route.Kind.TRANSACTION_COORDINATOR);
+        startCommit();
+        session.end("the test ends it");
+        long reconnectAtMs = scheduler.getMonotonicMs() + TIMEOUT_MS / 10;
+        runUntil(() -> lease.release() || scheduler.getMonotonicMs() >= reconnectAtMs);
+        assertThat(host.control.getTask(0).claims()).hasSize(1);
+
+        log.getConnection().setRoutesDown(route -> false);
+        runUntil(lease::release);
+        runUntil(() -> host.control.getTask(0).claims().isEmpty());
+    }
+
     private static SimulatedCluster createCluster(Scheduler scheduler) {
         SimulatedCluster cluster = new SimulatedCluster(scheduler);
         cluster.createTopic(CONTROL.topic(), 1, 1_000);

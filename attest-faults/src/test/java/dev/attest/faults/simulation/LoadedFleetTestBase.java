@@ -20,6 +20,7 @@ abstract class LoadedFleetTestBase {
     final Scheduler scheduler = new Scheduler(1);
     final Recorder recorder = new Recorder(scheduler, new Coverage(), null);
     final List<Event.Wiping> wipes = new ArrayList<>();
+    Environment environment;
     Fleet fleet;
     InputProducer producer;
 
@@ -48,7 +49,7 @@ abstract class LoadedFleetTestBase {
                 300,
                 List.of(),
                 null);
-        Environment environment = new Environment(
+        environment = new Environment(
                 scheduler, scenario, new SimulatedCluster(scheduler), new PaymentsWorkload(scheduler), recorder);
         environment.cluster().createTopics(environment.getTopics(), TASK_COUNT, 1 << 20);
         recorder.addInvariant(event -> {
