@@ -3,7 +3,7 @@ package dev.attest.faults.chaos;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** The faults of {@link ChaosIT}. None damages the log or a file that a worker keeps. */
+/** The faults of the chaos tests. None damages the log or a file that a worker keeps. */
 enum ChaosFault {
     KILL_WORKER(Target.WORKER),
     PAUSE_WORKER(Target.WORKER),
@@ -30,7 +30,7 @@ enum ChaosFault {
     /** Neither clients nor replicas reach the broker, but the controller does, so it keeps its leaderships. */
     CUT_OFF_BROKER(Target.BROKER),
     KILL_ALL_BROKERS(Target.BROKER),
-    // Only an extended run injects the remaining faults.
+    // Only an extended run injects the next eight faults.
     RESTORE_OLD_DISK(Target.WORKER),
     KILL_DURING_REBUILD(Target.WORKER),
     /** Every task is rebuilt from the changelog. */
@@ -40,11 +40,20 @@ enum ChaosFault {
     DELAY_ADD_PARTITIONS(Target.REQUEST),
     DROP_FETCH_RESPONSES(Target.REQUEST),
     /** A broker returns without its partitions the first time, and after that with those that it lost last. */
-    REPLACE_BROKER_DISK(Target.BROKER);
+    REPLACE_BROKER_DISK(Target.BROKER),
+    // Only FleetChaosIT injects the remaining faults.
+    KILL_SEVERAL_WORKERS(Target.SEVERAL_WORKERS),
+    PAUSE_SEVERAL_WORKERS(Target.SEVERAL_WORKERS),
+    CUT_OFF_SEVERAL_WORKERS(Target.SEVERAL_WORKERS),
+    LOSE_SEVERAL_DISKS(Target.SEVERAL_WORKERS),
+    /** The others restart once the last worker runs every task and has drained the backlog. */
+    KILL_ALL_WORKERS_BUT_ONE(Target.SEVERAL_WORKERS);
 
     enum Target {
         WORKER,
         COORDINATOR,
+        /** At least two workers, and not all. */
+        SEVERAL_WORKERS,
         ALL_WORKERS,
         REQUEST,
         BROKER
@@ -57,6 +66,6 @@ enum ChaosFault {
     }
 
     static Set<ChaosFault> selectFaults(boolean isExtended) {
-        return isExtended ? EnumSet.allOf(ChaosFault.class) : EnumSet.range(KILL_WORKER, KILL_ALL_BROKERS);
+        return EnumSet.range(KILL_WORKER, isExtended ? REPLACE_BROKER_DISK : KILL_ALL_BROKERS);
     }
 }

@@ -13,6 +13,7 @@ import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.IdStyle;
 import dev.attest.harness.load.Workload;
 import java.nio.file.Path;
@@ -91,13 +92,13 @@ class ChaosIT {
             workers.forEach(ChildProcess::requireAlive);
             workers.forEach(ChildProcess::kill);
 
-            checkClientHistory(history, report, new RecordingReader(servers, job.getOutputTopic()).readToEnd());
-            checkChangelog(new Transactions(brokers.cluster(), job.getApplicationId()));
+            checkClientHistory(job, history, report, new RecordingReader(servers, job.getOutputTopic()).readToEnd());
+            checkChangelog(brokers.cluster(), job);
             checkDisks(job);
         }
     }
 
-    private static BrokerOptions createBrokerOptions() {
+    static BrokerOptions createBrokerOptions() {
         return USES_LATEST_BROKERS ? KafkaFixture.createLatestBrokerOptions() : BrokerOptions.createForTests();
     }
 
@@ -141,7 +142,8 @@ class ChaosIT {
     }
 
     /** Promises 1 and 2. {@code finalResults} is what a reader that starts after all faults receives. */
-    static void checkClientHistory(ClientHistory history, CheckReport report, List<Observation> finalResults) {
+    static void checkClientHistory(
+            PaymentsJob job, ClientHistory history, CheckReport report, List<Observation> finalResults) {
         System.out.printf(
                 "Sends: %d committed, %d aborted, %d unknown. %s%n",
                 history.countSends(Outcome.COMMITTED),
@@ -149,7 +151,8 @@ class ChaosIT {
                 history.countSends(Outcome.UNKNOWN),
                 report);
         assertThat(history.findViolations().stream().limit(20)).isEmpty();
-        assertThat(report.getCorrectCount()).isEqualTo(history.observations().size());
+        assertThat(report.getCorrectCount())
+                .isEqualTo(job.getCommittedCount() + history.observations().size());
         assertThat(sortByPartition(finalResults).equals(sortByPartition(history.observations())))
                 .as("the results that were read during the faults are those that the log holds afterwards")
                 .isTrue();
@@ -164,7 +167,8 @@ class ChaosIT {
     }
 
     /** Promises 3 and 4. */
-    static void checkChangelog(Transactions transactions) {
+    static void checkChangelog(LocalCluster cluster, PaymentsJob job) {
+        Transactions transactions = new Transactions(cluster, job.getApplicationId());
         String topic = transactions.applicationId() + "-changelog";
         int writtenCount =
                 transactions.readTopic(topic, IsolationLevel.READ_UNCOMMITTED).size();
@@ -175,7 +179,7 @@ class ChaosIT {
         System.out.printf(
                 "Changelog: %d records committed, %d not committed, %d takeovers%n",
                 committed.size(), writtenCount - committed.size(), takeoverCount);
-        assertThat(tasks).hasSize(PARTITION_COUNT).allSatisfy(task -> {
+        assertThat(tasks).hasSize(job.getPartitionCount()).allSatisfy(task -> {
             assertThat(task.findViolations()).isEmpty();
             assertThat(task.countTakeovers()).isPositive();
         });
@@ -184,7 +188,7 @@ class ChaosIT {
     /** Promise 4: no worker discarded files, and each checkpoint that the last kill left is a state of the log. */
     static void checkDisks(PaymentsJob job) {
         job.requireNoWipe();
-        for (int index = 0; index < WORKER_COUNT; index++) {
+        for (int index = 0; index < job.getWorkerCount(); index++) {
             var audit = job.runCommand("verify", "--deep", "--state-directory=" + job.getStateDirectory(index));
             assertThat(audit.output()).as(audit.errors()).contains("task directories match the log");
             assertThat(audit.output().lines().filter(line -> line.contains("HALT") || line.contains("REBUILD")))

@@ -51,20 +51,20 @@ final class FaultInjector implements AutoCloseable {
     void injectFault(ChaosFault fault, RandomGenerator random) throws IOException, InterruptedException {
         int durationMs = random.nextInt(MAX_DURATION_MS);
         int index = switch (fault.target) {
-            case WORKER -> random.nextInt(workers.size());
+            case WORKER, SEVERAL_WORKERS -> random.nextInt(workers.size());
             case COORDINATOR -> findCoordinator();
             case BROKER -> random.nextInt(brokers.cluster().getBrokers().size());
             case ALL_WORKERS, REQUEST -> -1;
         };
         List<Lock> locks = switch (fault.target) {
             case WORKER, COORDINATOR -> workerLocks.subList(index, index + 1);
-            case ALL_WORKERS -> workerLocks;
+            case SEVERAL_WORKERS, ALL_WORKERS -> workerLocks;
             case BROKER, REQUEST -> List.of();
         };
         locks.forEach(Lock::lock);
         try {
             System.out.printf("%s %s, index %d, %d ms%n", Instant.now(), fault, index, durationMs);
-            runFault(fault, index, durationMs);
+            runFault(fault, index, durationMs, random);
         } finally {
             locks.forEach(Lock::unlock);
         }
@@ -75,12 +75,13 @@ final class FaultInjector implements AutoCloseable {
         statusSource.close();
     }
 
-    private void runFault(ChaosFault fault, int index, int durationMs) throws IOException, InterruptedException {
+    private void runFault(ChaosFault fault, int index, int durationMs, RandomGenerator random)
+            throws IOException, InterruptedException {
         List<ChildProcess> brokerProcesses = brokers.cluster().getBrokers();
         Predicate<Request> isFromWorker = request -> request.isFrom(PaymentsJob.getWorkerName(index));
         switch (fault) {
             case KILL_WORKER, KILL_COORDINATOR -> killProcesses(List.of(workers.get(index)), durationMs);
-            case PAUSE_WORKER, PAUSE_COORDINATOR -> pauseProcess(workers.get(index), durationMs);
+            case PAUSE_WORKER, PAUSE_COORDINATOR -> pauseProcesses(List.of(workers.get(index)), durationMs);
             case CUT_OFF_WORKER, CUT_OFF_COORDINATOR -> holdMessages(Action.HOLD_REQUEST, isFromWorker, durationMs);
             case CUT_OFF_WORKER_RESPONSES -> holdMessages(Action.HOLD_RESPONSE, isFromWorker, durationMs);
             case CUT_OFF_WORKER_EXCEPT_COMMITS ->
@@ -89,7 +90,7 @@ final class FaultInjector implements AutoCloseable {
                         isFromWorker.and(request -> !request.clientId().matches(".*-(commit|input)-.*")),
                         durationMs);
             case STOP_WORKER_AFTER_PAUSE -> {
-                pauseProcess(workers.get(index), durationMs);
+                pauseProcesses(List.of(workers.get(index)), durationMs);
                 restartGracefully(workers.get(index));
             }
             case HANG_PROCESSOR -> hangProcessor(index, ChaosIT.PROGRESS_TIMEOUT_MS + durationMs);
@@ -128,14 +129,47 @@ final class FaultInjector implements AutoCloseable {
                         durationMs / 2);
             case REPLACE_BROKER_DISK -> BrokerDisks.replacePartitions(brokers.cluster(), index);
             case KILL_BROKER -> killProcesses(List.of(brokerProcesses.get(index)), durationMs);
-            case PAUSE_BROKER -> pauseProcess(brokerProcesses.get(index), durationMs);
+            case PAUSE_BROKER -> pauseProcesses(List.of(brokerProcesses.get(index)), durationMs);
             case CUT_OFF_BROKER ->
                 holdMessages(Action.HOLD_REQUEST, request -> request.brokerId() == index, durationMs);
             case KILL_ALL_BROKERS -> killProcesses(brokerProcesses, 0);
+            case KILL_SEVERAL_WORKERS -> killProcesses(getWorkers(drawIndexes(index, random)), durationMs);
+            case PAUSE_SEVERAL_WORKERS -> pauseProcesses(getWorkers(drawIndexes(index, random)), durationMs);
+            case CUT_OFF_SEVERAL_WORKERS -> {
+                List<String> names = drawIndexes(index, random).stream()
+                        .map(PaymentsJob::getWorkerName)
+                        .toList();
+                holdMessages(Action.HOLD_REQUEST, request -> names.stream().anyMatch(request::isFrom), durationMs);
+            }
+            case LOSE_SEVERAL_DISKS -> restartWithoutState(drawIndexes(index, random));
+            case KILL_ALL_WORKERS_BUT_ONE -> {
+                List<ChildProcess> victims = getWorkers(listIndexes(index, workers.size() - 1));
+                victims.forEach(ChildProcess::requireAlive);
+                victims.parallelStream().forEach(ChildProcess::kill);
+                job.checkResults();
+                job.waitForRunningTasks(status -> status.workers().size() == 1);
+                victims.forEach(ChildProcess::start);
+            }
         }
         if (fault.target == ChaosFault.Target.BROKER) {
             brokers.cluster().waitForBrokers();
         }
+    }
+
+    private List<Integer> drawIndexes(int firstIndex, RandomGenerator random) {
+        List<Integer> indexes = listIndexes(firstIndex, random.nextInt(2, workers.size()));
+        System.out.println("Worker indexes: " + indexes);
+        return indexes;
+    }
+
+    private List<Integer> listIndexes(int firstIndex, int count) {
+        return IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> index % workers.size())
+                .toList();
+    }
+
+    private List<ChildProcess> getWorkers(List<Integer> indexes) {
+        return indexes.stream().map(workers::get).toList();
     }
 
     private static void killProcesses(List<ChildProcess> processes, int durationMs) throws InterruptedException {
@@ -146,7 +180,7 @@ final class FaultInjector implements AutoCloseable {
     }
 
     private void restartWithoutState(List<Integer> indexes) {
-        List<ChildProcess> victims = indexes.stream().map(workers::get).toList();
+        List<ChildProcess> victims = getWorkers(indexes);
         victims.forEach(ChildProcess::requireAlive);
         victims.forEach(ChildProcess::kill);
         indexes.stream().map(job::getStateDirectory).filter(Files::exists).forEach(Directories::deleteRecursively);
@@ -154,7 +188,7 @@ final class FaultInjector implements AutoCloseable {
     }
 
     private boolean hasTaskDirectory(int index) {
-        return IntStream.range(0, ChaosIT.PARTITION_COUNT)
+        return IntStream.range(0, job.getPartitionCount())
                 .anyMatch(partition -> Files.exists(job.getTaskDirectory(index, partition)));
     }
 
@@ -180,10 +214,10 @@ final class FaultInjector implements AutoCloseable {
         worker.start();
     }
 
-    private static void pauseProcess(ChildProcess process, int durationMs) throws InterruptedException {
-        process.pause();
+    private static void pauseProcesses(List<ChildProcess> processes, int durationMs) throws InterruptedException {
+        processes.forEach(ChildProcess::pause);
         Thread.sleep(durationMs);
-        process.resume();
+        processes.forEach(ChildProcess::resume);
     }
 
     private void restartGracefully(ChildProcess worker) {

@@ -15,7 +15,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** Follows the output topic from its start with Kafka's own {@code read_committed} consumer, and records each result. */
+/** Follows the output topic from its start with Kafka's own {@code read_committed} consumer, and records each result that has a send ID. */
 final class RecordingReader implements AutoCloseable {
     private final CompletableFuture<List<Observation>> completion;
     private volatile int observedCount;
@@ -66,7 +66,11 @@ final class RecordingReader implements AutoCloseable {
             consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
             Map<TopicPartition, Long> ends = null;
             while (!isClosed && (ends == null || !hasReached(consumer, ends))) {
-                consumer.poll(Duration.ofMillis(50)).forEach(record -> observations.add(createObservation(record)));
+                for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(50))) {
+                    if (record.headers().lastHeader(ClientHistory.SEND_ID_HEADER) != null) {
+                        observations.add(createObservation(record));
+                    }
+                }
                 observedCount = observations.size();
                 if (isFinishing && ends == null) {
                     ends = consumer.endOffsets(consumer.assignment());

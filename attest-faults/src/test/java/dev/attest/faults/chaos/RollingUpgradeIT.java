@@ -2,7 +2,6 @@ package dev.attest.faults.chaos;
 
 import dev.attest.faults.chaos.ClientHistory.Send;
 import dev.attest.faults.process.PaymentsJob;
-import dev.attest.faults.process.Transactions;
 import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
@@ -64,8 +63,9 @@ class RollingUpgradeIT {
             workers.forEach(ChildProcess::requireAlive);
             workers.forEach(ChildProcess::kill);
 
-            ChaosIT.checkClientHistory(history, report, new RecordingReader(servers, job.getOutputTopic()).readToEnd());
-            ChaosIT.checkChangelog(new Transactions(cluster, job.getApplicationId()));
+            ChaosIT.checkClientHistory(
+                    job, history, report, new RecordingReader(servers, job.getOutputTopic()).readToEnd());
+            ChaosIT.checkChangelog(cluster, job);
             ChaosIT.checkDisks(job);
         }
     }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -36,10 +37,12 @@ public final class PaymentsJob implements AutoCloseable {
     private final LocalCluster cluster;
     private final Path directory;
     private final String applicationId;
+    private final int partitionCount;
     private final Duration window;
     private final Workload workload;
     private final StatusSource statusSource;
     private Checker checker;
+    private volatile BiPredicate<String, String> isImported = (merchantId, paymentId) -> false;
     private final Map<String, String> settings = new TreeMap<>();
     private final List<ChildProcess> workers = new ArrayList<>();
     private String jvmOptions = "-XX:TieredStopAtLevel=1";
@@ -58,6 +61,7 @@ public final class PaymentsJob implements AutoCloseable {
         this.cluster = cluster;
         this.directory = directory;
         this.applicationId = applicationId;
+        this.partitionCount = partitionCount;
         this.window = window;
         this.workload = workload;
         cluster.createTopic(getInputTopic(), partitionCount);
@@ -67,14 +71,33 @@ public final class PaymentsJob implements AutoCloseable {
     }
 
     private Checker startChecker() {
-        return Checker.start(
-                new CheckSettings(cluster.getBootstrapServers(), getInputTopic(), getOutputTopic()).setWindow(window));
+        return Checker.start(new CheckSettings(cluster.getBootstrapServers(), getInputTopic(), getOutputTopic())
+                .setWindow(window)
+                .setPreloadedIds((merchantId, paymentId) -> isImported.test(merchantId, paymentId)));
     }
 
     /** Checks the topics from their start again, after the log has lost results that were already read. */
     public void restartChecker() {
         checker.close();
         checker = startChecker();
+    }
+
+    /** Names the (merchant ID, payment ID) pairs whose payments must be duplicates. */
+    public void setImportedIds(BiPredicate<String, String> isImported) {
+        this.isImported = isImported;
+    }
+
+    public int getPartitionCount() {
+        return partitionCount;
+    }
+
+    public int getWorkerCount() {
+        return workers.size();
+    }
+
+    /** Returns the number of committed events that this class has sent. */
+    public long getCommittedCount() {
+        return committedCount;
     }
 
     public String getApplicationId() {
@@ -207,6 +230,12 @@ public final class PaymentsJob implements AutoCloseable {
         CheckReport report = checker.checkAllInputs(IDLE_TIMEOUT);
         assertThat(report.isValid()).as("%s%n%s", report, formatLogs()).isTrue();
         return report;
+    }
+
+    /** Sends every event once more, including those of aborted transactions. */
+    public void resendAllEvents() {
+        committedCount +=
+                LoadGenerator.run(createLoadSettings().setRange(0, sentCount)).committedCount();
     }
 
     /** Sends the first and the last events again, which exposes holes in the state, and checks every result. */
