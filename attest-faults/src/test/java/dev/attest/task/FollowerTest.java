@@ -125,7 +125,15 @@ class FollowerTest {
         return new LocalCopy(
                 0,
                 new TaskContext(
-                        settings, program, log, directory, null, null, monitor, scheduler, new WorkerListener() {}));
+                        settings,
+                        program,
+                        log,
+                        directory,
+                        new DiskSpace(directory, scheduler),
+                        null,
+                        monitor,
+                        scheduler,
+                        new WorkerListener() {}));
     }
 
     /** The entry stays in its window, so a rebuild starts at the first commit. */
