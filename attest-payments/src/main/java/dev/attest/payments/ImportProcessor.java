@@ -24,17 +24,28 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     private final WindowedSet<byte[], byte[]> seenIds;
     private final KeyValueStore<byte[], Total> totals;
-    private final KeyValueStore<byte[], Total> importedTotals;
+    private final KeyValueStore<byte[], byte[]> importedTotals;
+    private final OpenImports openImports;
     private final List<Runnable> additions = new ArrayList<>();
 
     ImportProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec) {
         seenIds = task.getWindowedSet(seenIdsSpec);
         totals = task.getKeyValueStore(Payments.TOTALS);
         importedTotals = task.getKeyValueStore(Payments.IMPORTED_TOTALS);
+        openImports = new OpenImports(task);
+    }
+
+    @Override
+    public boolean hasPriority() {
+        return openImports.isAnyOpen();
     }
 
     @Override
     public void process(InputRecord<byte[], byte[]> record) {
+        byte[] markers = record.getKey();
+        if (markers != null) {
+            ImportMarker.decodeMarkers(markers).forEach(openImports::applyMarker);
+        }
         ImportBatch.visitEntries(record.requireValue(), this);
         additions.forEach(Runnable::run);
         additions.clear();
@@ -49,7 +60,8 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     @Override
     public void visitTotal(byte[] merchant, byte[] currency, Total opening) {
         byte[] key = TotalKeys.encodeKey(merchant, currency);
-        Total previous = Objects.requireNonNullElse(importedTotals.get(key), Total.ZERO);
+        byte[] stored = importedTotals.get(key);
+        Total previous = stored == null ? Total.ZERO : Total.decode(stored);
         if (previous.equals(opening)) {
             return;
         }
@@ -62,7 +74,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                                     Math.subtractExact(current.totalMinor(), previous.totalMinor()),
                                     opening.totalMinor()),
                             Math.addExact(current.paymentCount() - previous.paymentCount(), opening.paymentCount())));
-            importedTotals.put(key, opening);
+            importedTotals.put(key, opening.encode());
         } catch (ArithmeticException e) {
             LOG.error(
                     "Skipped the imported {} {} of merchant {}: adding it to {} would overflow 64 bits",

@@ -22,8 +22,9 @@ public final class Payments {
     public static final Topic<byte[], byte[]> IMPORTS = Topic.managed("import", Serdes.ByteArray(), Serdes.ByteArray());
 
     static final KeyValueSpec<byte[], Total> TOTALS = KeyValueSpec.of("totals", Serdes.ByteArray(), Total.SERDE);
-    static final KeyValueSpec<byte[], Total> IMPORTED_TOTALS =
-            KeyValueSpec.of("imported-totals", Serdes.ByteArray(), Total.SERDE);
+    /** Encoded {@link Total}s, and the entry of {@link OpenImports}. */
+    static final KeyValueSpec<byte[], byte[]> IMPORTED_TOTALS =
+            KeyValueSpec.of("imported-totals", Serdes.ByteArray(), Serdes.ByteArray());
 
     private Payments() {}
 
@@ -41,7 +42,7 @@ public final class Payments {
                 .addStore(IMPORTED_TOTALS)
                 .addOutput(results, Partitioning.SAME_AS_INPUT)
                 .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
-                .addInput(IMPORTS, InputMode.UNMERGED, task -> new ImportProcessor(task, seenIds))
+                .addInput(IMPORTS, InputMode.PRIORITY, task -> new ImportProcessor(task, seenIds))
                 .allowDryRuns()
                 .build();
     }

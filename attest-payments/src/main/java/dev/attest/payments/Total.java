@@ -12,14 +12,14 @@ public record Total(long totalMinor, long paymentCount) {
     static final Serde<Total> SERDE =
             Serdes.serdeFrom((topic, total) -> total.encode(), (topic, bytes) -> decode(bytes));
 
-    private byte[] encode() {
+    byte[] encode() {
         ByteBuffer buffer = ByteBuffer.allocate(Varints.computeSize(totalMinor) + Varints.computeSize(paymentCount));
         Varints.writeLong(totalMinor, buffer);
         Varints.writeLong(paymentCount, buffer);
         return buffer.array();
     }
 
-    private static Total decode(byte[] bytes) {
+    static Total decode(byte[] bytes) {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         return new Total(Varints.readLong(buffer), Varints.readLong(buffer));
     }

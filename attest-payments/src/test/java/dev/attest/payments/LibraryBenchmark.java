@@ -233,7 +233,10 @@ public final class LibraryBenchmark {
                 reader,
                 new LogDescription("cluster", topics),
                 Clock.SYSTEM,
-                () -> {}));
+                () -> {},
+                unused -> {
+                    throw new UnsupportedOperationException("no input has priority");
+                }));
     }
 
     private record QueueCursor(Queue<Batch> queue) implements Cursor {

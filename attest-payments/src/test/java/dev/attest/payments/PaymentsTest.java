@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
+import dev.attest.api.CommittedState;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
 import dev.attest.testkit.TestDriver;
@@ -136,6 +137,30 @@ class PaymentsTest {
     }
 
     @Test
+    void paymentWaitsForEarlierRowsWhileAnyImportIsOpen() {
+        assertThat(sendPaymentBehindBacklog("before")).contains("accepted");
+        sendMarker(ImportMarker.createOpening(1, 0));
+        sendMarker(ImportMarker.createOpening(2, 0));
+        assertThat(sendPaymentBehindBacklog("open")).contains("duplicate");
+        driver.crashAndRecover();
+        assertThat(sendPaymentBehindBacklog("recovered")).contains("duplicate");
+        sendMarker(ImportMarker.createClosing(1));
+        driver.crashAndRebuild();
+        assertThat(sendPaymentBehindBacklog("rebuilt")).contains("duplicate");
+        sendMarker(ImportMarker.createClosing(2));
+        assertThat(sendPaymentBehindBacklog("closed")).contains("accepted");
+    }
+
+    @Test
+    void abandonedImportClosesAfterSevenDays() {
+        sendMarker(ImportMarker.createOpening(1, 0));
+        sendPayment("m", "a", 1, Duration.ofDays(7).toMillis() - 1);
+        assertThat(sendPaymentBehindBacklog("open")).contains("duplicate");
+        sendPayment("m", "b", 1, Duration.ofDays(7).toMillis());
+        assertThat(sendPaymentBehindBacklog("closed")).contains("accepted");
+    }
+
+    @Test
     void malformedImportHaltsWithItsOffset() {
         driver.send(Payments.IMPORTS, null, new byte[] {1, 0, 2}, 0);
         assertThatThrownBy(driver::processInput).hasMessageContainingAll("test-import", "offset 0", "malformed");
@@ -150,6 +175,22 @@ class PaymentsTest {
         List<InputRecord<String, String>> results = driver.readOutput(OUTPUT);
         assertThat(results).hasSize(1);
         return results.get(0).getValue();
+    }
+
+    private void sendMarker(ImportMarker marker) {
+        driver.send(Payments.IMPORTS, marker.encodeKey(), new ImportBatch().toByteArray(), 0);
+        driver.processInput();
+    }
+
+    /** Writes a backlog of batches, of which the last has {@code id}, and then a payment with that ID. */
+    private String sendPaymentBehindBacklog(String id) {
+        long nowMs = Math.max(0, driver.readCommitted(0, CommittedState::getStreamTimeMs));
+        for (int remainingCount = 5_000; remainingCount >= 0; remainingCount--) {
+            ImportBatch batch = new ImportBatch();
+            batch.addId(toBytes("m"), toBytes(remainingCount == 0 ? id : "filler"), nowMs);
+            driver.send(Payments.IMPORTS, null, batch.toByteArray(), nowMs);
+        }
+        return sendPayment("m", id, 1, nowMs);
     }
 
     private void sendImport(ImportBatch batch) {

@@ -13,5 +13,11 @@ public enum InputMode {
      * Like {@link #UNMERGED}, but does not advance stream time. Use it for an input that only feeds a repartition stage,
      * which it would otherwise make late.
      */
-    UNTIMED
+    UNTIMED,
+    /**
+     * Like {@link #UNMERGED}, but while its processor {@linkplain Processor#hasPriority has priority}, a record of an
+     * input with another mode waits for every record that this input's partition had when that record was written. The
+     * task asks this partition's leader for its end offset after each fetch, and waits while it has no leader.
+     */
+    PRIORITY
 }

@@ -17,4 +17,13 @@ public interface Processor<K, V> {
      * It must not write. If it throws, the record is treated as if {@link #process} had thrown.
      */
     default void prefetch(InputRecord<K, V> record) {}
+
+    /**
+     * For an {@link InputMode#PRIORITY} input, returns whether the other inputs must wait for it now. It can read stores,
+     * and must not write. After a result of false, it is called again only after the next record of this input or a
+     * restart. If it throws, the task halts.
+     */
+    default boolean hasPriority() {
+        return true;
+    }
 }

@@ -3,7 +3,9 @@ package dev.attest.execution;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
 import dev.attest.program.ExecutionContext;
+import dev.attest.runtime.Request;
 import dev.attest.store.InputPosition;
 import org.apache.kafka.common.TopicPartition;
 
@@ -11,6 +13,8 @@ import org.apache.kafka.common.TopicPartition;
 final class InputQueue implements AutoCloseable {
     private static final int NO_EPOCH = -1;
 
+    private final TopicPartition partition;
+    private final ExecutionContext context;
     private final Cursor cursor;
     private FetchedRecords records = FetchedRecords.EMPTY;
     private int index;
@@ -25,8 +29,9 @@ final class InputQueue implements AutoCloseable {
                 context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
         batchEnd = batchStart;
         markedOffset = batchStart.offset();
-        cursor = context.reader()
-                .openCursor(new TopicPartition(topic, context.partition()), batchStart, context.wakeup());
+        this.context = context;
+        partition = new TopicPartition(topic, context.partition());
+        cursor = context.reader().openCursor(partition, batchStart, context.wakeup());
     }
 
     /** Takes batches from the cursor until one has a record, and returns whether the queue has one. */
@@ -52,6 +57,19 @@ final class InputQueue implements AutoCloseable {
 
     int getFirstIndex() {
         return index;
+    }
+
+    long getFirstOffset() {
+        return records.getOffset(index);
+    }
+
+    /** Returns the end of the partition as of the latest fetch, which is after every record of the queue. */
+    long getEndOffset() {
+        return Math.max(batchEnd.offset(), cursor.getEndOffset());
+    }
+
+    Request<OffsetRange> requestOffsets() {
+        return context.offsetLookup().apply(partition);
     }
 
     long getFirstTimestampMs() {

@@ -29,6 +29,7 @@ final class InputRunner<K, V> {
     private final ArrayDeque<Object> prepared = new ArrayDeque<>();
 
     private @Nullable Processor<K, V> processor;
+    private boolean isPriorityDeclined;
 
     /** Starts small: in a new JVM, a full group of every task would delay the first results by 0.3 s. */
     private int maxGroupRecords = 16;
@@ -76,6 +77,16 @@ final class InputRunner<K, V> {
         }
         scope.getTransaction().commit();
         queue.removeFirst();
+        isPriorityDeclined = false;
+    }
+
+    /** Returns the result of {@link Processor#hasPriority}. */
+    boolean hasPriority() {
+        if (!isPriorityDeclined) {
+            Processor<K, V> current = getProcessor();
+            isPriorityDeclined = !scope.callReadOnly(current::hasPriority, () -> "hasPriority() of topic " + topic);
+        }
+        return !isPriorityDeclined;
     }
 
     private Processor<K, V> getProcessor() {

@@ -8,19 +8,31 @@ import org.jspecify.annotations.Nullable;
 /** Inputs that are interleaved by timestamp. An unmerged input is a group by itself. */
 final class MergeGroup {
     private final InputRunner<?, ?>[] inputs;
+    private final PriorityGate[] gates;
 
-    private MergeGroup(List<InputRunner<?, ?>> inputs) {
+    private MergeGroup(List<InputRunner<?, ?>> inputs, List<InputRunner<?, ?>> allInputs) {
         this.inputs = inputs.toArray(InputRunner<?, ?>[]::new);
+        List<PriorityGate> allGates = new ArrayList<>();
+        for (InputRunner<?, ?> priority : allInputs) {
+            for (InputRunner<?, ?> input : inputs) {
+                if (priority.getMode() == InputMode.PRIORITY && input.getMode() != InputMode.PRIORITY) {
+                    allGates.add(new PriorityGate(priority, input));
+                }
+            }
+        }
+        gates = allGates.toArray(new PriorityGate[0]);
     }
 
     static List<MergeGroup> createGroups(List<InputRunner<?, ?>> inputs) {
         List<MergeGroup> groups = new ArrayList<>();
-        groups.add(new MergeGroup(inputs.stream()
-                .filter(input -> input.getMode() == InputMode.MERGED)
-                .toList()));
+        groups.add(new MergeGroup(
+                inputs.stream()
+                        .filter(input -> input.getMode() == InputMode.MERGED)
+                        .toList(),
+                inputs));
         inputs.stream()
                 .filter(input -> input.getMode() != InputMode.MERGED)
-                .forEach(input -> groups.add(new MergeGroup(List.of(input))));
+                .forEach(input -> groups.add(new MergeGroup(List.of(input), inputs)));
         return groups;
     }
 
@@ -39,6 +51,14 @@ final class MergeGroup {
                 earliest = input;
             }
         }
-        return earliest;
+        return earliest != null && pollGates(earliest) ? earliest : null;
+    }
+
+    private boolean pollGates(InputRunner<?, ?> input) {
+        boolean isAdmitted = true;
+        for (PriorityGate gate : gates) {
+            isAdmitted &= gate.admitFirstRecord(input);
+        }
+        return isAdmitted;
     }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The {@link TaskContext} of one execution: its stream time, and its stores and outputs under one transaction. */
 final class TaskScope implements TaskContext {
@@ -123,13 +124,20 @@ final class TaskScope implements TaskContext {
 
     /** Calls a user's factory. If it throws, the task halts. */
     <T> T callFactory(Function<TaskContext, T> factory, String subject) {
+        return callReadOnly(
+                () -> Objects.requireNonNull(factory.apply(this), "the factory returned null"),
+                () -> "creating the " + subject);
+    }
+
+    /** Calls user code that may not write. If it throws, the task halts. */
+    <T> T callReadOnly(Supplier<T> call, Supplier<String> description) {
         try {
-            T product = Objects.requireNonNull(factory.apply(this), "the factory returned null");
+            T result = call.get();
             transaction.rethrowStoreFailure();
-            return product;
+            return result;
         } catch (Throwable cause) {
             transaction.abort(cause);
-            throw new ProcessingException("creating the " + subject + " failed: " + cause, cause);
+            throw new ProcessingException(description.get() + " failed: " + cause, cause);
         }
     }
 

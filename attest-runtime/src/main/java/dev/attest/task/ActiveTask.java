@@ -60,7 +60,8 @@ final class ActiveTask implements Participant {
                         host.getInputReader(),
                         context.monitor().getDescription(),
                         context.clock(),
-                        host::wake));
+                        host::wake,
+                        input -> context.requestOffsets(input, host)));
     }
 
     Lease getLease() {

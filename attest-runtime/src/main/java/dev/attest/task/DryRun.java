@@ -45,7 +45,14 @@ final class DryRun {
         InputProgress progress =
                 Objects.requireNonNull(store.getLastCommit()).header().progress();
         execution = program.apply(new ExecutionContext(
-                partition, buffer, progress, input, context.monitor().getDescription(), context.clock(), host::wake));
+                partition,
+                buffer,
+                progress,
+                input,
+                context.monitor().getDescription(),
+                context.clock(),
+                host::wake,
+                source -> context.requestOffsets(source, host)));
     }
 
     /** Processes input for one step, and returns whether the run is complete. It needs a record. */

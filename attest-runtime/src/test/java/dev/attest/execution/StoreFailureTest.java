@@ -109,7 +109,10 @@ class StoreFailureTest {
                         createFake(LogReader.class, Map.of("openCursor", () -> cursor)),
                         new LogDescription("cluster", new TreeMap<>(Map.of("input", topic, "dead-letters", topic))),
                         Clock.SYSTEM,
-                        () -> {}));
+                        () -> {},
+                        unused -> {
+                            throw new UnsupportedOperationException("no input has priority");
+                        }));
     }
 
     /** Every method without a result throws {@link #failure}. */

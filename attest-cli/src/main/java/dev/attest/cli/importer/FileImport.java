@@ -7,10 +7,13 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** One pass over one file, which sends or only validates its rows. */
 final class FileImport {
@@ -29,11 +32,33 @@ final class FileImport {
     }
 
     /**
+     * Returns one job for each file, to be started in order. A total replaces an earlier one, so a job waits at its first
+     * total until the files before it are sent.
+     */
+    static List<Jobs.Job> createJobs(
+            List<ResumePoint> resumePoints, Supplier<ImportWriter> writers, PrintWriter output) {
+        List<Jobs.Job> jobs = new ArrayList<>();
+        List<CountDownLatch> completions =
+                resumePoints.stream().map(unused -> new CountDownLatch(1)).toList();
+        for (ResumePoint resumePoint : resumePoints) {
+            int index = jobs.size();
+            jobs.add(() -> {
+                new FileImport(resumePoint.getFile(), output)
+                        .sendRows(writers.get(), resumePoint, completions.subList(0, index));
+                completions.get(index).countDown();
+            });
+        }
+        return jobs;
+    }
+
+    /**
      * Sends the rows after {@code resumePoint}, and returns once Kafka has confirmed them.
      *
      * @throws ConfigurationException at the first invalid row, after the earlier rows are confirmed
      */
-    void sendRows(ImportWriter sender, ResumePoint resumePoint) throws IOException {
+    private void sendRows(ImportWriter sender, ResumePoint resumePoint, List<CountDownLatch> earlierFiles)
+            throws IOException, InterruptedException {
+        Iterator<CountDownLatch> unsentFiles = earlierFiles.iterator();
         RowDecoder decoder = new RowDecoder(sender);
         long skippedCount = resumePoint.readRowCount();
         if (skippedCount > 0) {
@@ -47,6 +72,9 @@ final class FileImport {
                 while (readRow(reader)) {
                     if (++rowCount <= skippedCount) {
                         continue;
+                    }
+                    while (row.containsKey(Field.TOTAL_MINOR) && unsentFiles.hasNext()) {
+                        unsentFiles.next().await();
                     }
                     reader.checkRow(row);
                     decoder.decodeRow(row);
@@ -93,6 +121,7 @@ final class FileImport {
     }
 
     private boolean readRow(RowReader reader) throws IOException, InvalidRowException {
+        Jobs.checkCancelled();
         row.clear();
         boolean hasRow = reader.readRow(row);
         if (!hasRow && isFirstRow) {

@@ -1,49 +1,64 @@
 package dev.attest.cli.importer;
 
 import dev.attest.cli.ConnectionOptions;
-import dev.attest.config.KafkaScope;
 import dev.attest.harness.load.PaymentSource;
+import dev.attest.harness.load.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.Producer;
 
 /** Imports the IDs of generated payments without a file, to fill the state for a load test. */
-public final class GeneratedImport {
+public record GeneratedImport(Workload workload, long firstIndex, long idCount, double idsPerSecond, int threadCount) {
     private static final Duration STAMP_SPAN = Duration.ofDays(6);
     private static final int PACING_INTERVAL = 1_024;
 
-    private GeneratedImport() {}
+    public GeneratedImport {
+        Jobs.checkThreadCount(threadCount);
+    }
 
-    /** Returns once Kafka has the IDs. Their stamps are spread evenly over the last six days. */
-    public static void sendIds(
-            ConnectionOptions connection, PaymentSource source, long firstIndex, long count, double idsPerSecond)
-            throws InterruptedException, ExecutionException {
-        try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN));
-                Producer<byte[], byte[]> producer = ImportCommand.createProducer(connection)) {
-            ImportTopic topic =
-                    ImportTopic.open(admin, connection.createConfig().getApplicationId());
-            ImportWriter sender = new ImportWriter(
-                    producer, topic.description().name(), topic.getPartitionCount(), Partitioner.MURMUR2, null);
+    /** Returns once the workers have committed the IDs. Their stamps are spread evenly over the last six days. */
+    public void importIds(ConnectionOptions connection) throws IOException, InterruptedException, ExecutionException {
+        PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        try (Admin admin = connection.connectAdmin();
+                ImportSession session = ImportTopic.open(
+                                admin, connection.createConfig().getApplicationId())
+                        .openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output)) {
             long firstStampMs = System.currentTimeMillis() - STAMP_SPAN.toMillis();
-            long startNanos = System.nanoTime();
-            for (long sentCount = 0; sentCount < count; sentCount++) {
-                if (sentCount % PACING_INTERVAL == 0) {
-                    LockSupport.parkNanos(startNanos + (long) (1e9 * sentCount / idsPerSecond) - System.nanoTime());
+            List<Jobs.Job> jobs = IntStream.range(0, threadCount)
+                    .<Jobs.Job>mapToObj(threadIndex -> () -> sendIds(session, threadIndex, firstStampMs))
+                    .toList();
+            byte[] description = (workload + " " + firstIndex + " " + idCount).getBytes(StandardCharsets.UTF_8);
+            session.runImport(
+                    UUID.nameUUIDFromBytes(description).getLeastSignificantBits(),
+                    () -> Jobs.runJobs(jobs, threadCount));
+        }
+    }
+
+    private void sendIds(ImportSession session, int threadIndex, long firstStampMs) {
+        PaymentSource source = new PaymentSource(workload);
+        ImportWriter writer = new ImportWriter(session, Partitioner.MURMUR2, null, threadCount);
+        long startNanos = System.nanoTime();
+        long sentCount = 0;
+        try {
+            for (long index = threadIndex; index < idCount; index += threadCount) {
+                if (sentCount++ % PACING_INTERVAL == 0) {
+                    LockSupport.parkNanos(startNanos + (long) (1e9 * index / idsPerSecond) - System.nanoTime());
                 }
-                byte[] merchant = source.getMerchantId(firstIndex + sentCount).getBytes(StandardCharsets.UTF_8);
-                byte[] paymentId = source.getPaymentId(firstIndex + sentCount).getBytes(StandardCharsets.UTF_8);
-                sender.selectBatch(merchant, null)
-                        .addId(
-                                merchant,
-                                paymentId,
-                                firstStampMs + (long) (STAMP_SPAN.toMillis() * ((double) sentCount / count)));
+                byte[] merchant = source.getMerchantId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
+                byte[] paymentId = source.getPaymentId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
+                long stampMs = firstStampMs + (long) (STAMP_SPAN.toMillis() * ((double) index / idCount));
+                writer.selectBatch(merchant, null).addId(merchant, paymentId, stampMs);
             }
-            sender.flushBatches();
         } catch (InvalidRowException e) {
             throw new IllegalStateException("a generated row has no partition field", e);
         }
+        writer.flushBatches();
     }
 }

@@ -6,22 +6,19 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
-import dev.attest.config.KafkaScope;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +35,8 @@ import picocli.CommandLine.Parameters;
                     + " importing a row again changes nothing."
         })
 public final class ImportCommand implements Callable<Integer> {
+    private static final int FINGERPRINT_BYTES = 1 << 20;
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -64,7 +63,10 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--timeout",
             paramLabel = "DURATION",
             description = "How long the workers may make no progress. Default: 2m.")
-    Duration timeout = Duration.ofMinutes(2);
+    Duration timeout = ImportTopic.DEFAULT_TIMEOUT;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Files that are read at once. Default: one per core.")
+    int threadCount = Runtime.getRuntime().availableProcessors();
 
     @Option(names = "--dry-run", description = "Only validates the files. Needs no broker.")
     boolean isDryRun;
@@ -84,14 +86,18 @@ public final class ImportCommand implements Callable<Integer> {
                 throw new ConfigurationException(file + " is not a readable, regular file");
             }
         }
+        Jobs.checkThreadCount(threadCount);
         if (isDryRun) {
-            for (Path file : files) {
-                new FileImport(file, output).validateRows();
-            }
+            Jobs.runJobs(
+                    files.stream()
+                            .<Jobs.Job>map(file -> new FileImport(file, output)::validateRows)
+                            .toList(),
+                    threadCount);
             return Main.SUCCESS;
         }
         AttestConfig config = connection.createConfig();
-        try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
+        Files.createDirectories(progressDirectory.toAbsolutePath());
+        try (Admin admin = connection.connectAdmin()) {
             return importFiles(config, ImportTopic.open(admin, config.getApplicationId()));
         } catch (ExecutionException e) {
             throw new KafkaException(
@@ -112,20 +118,18 @@ public final class ImportCommand implements Callable<Integer> {
         String mismatch = PartitionerCheck.findMismatch(
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
         List<ResumePoint> resumePoints = new ArrayList<>();
-        try (Producer<byte[], byte[]> producer = createProducer(connection)) {
-            ImportWriter sender =
-                    new ImportWriter(producer, topic.description().name(), partitionCount, partitioner, mismatch);
-            for (Path file : files) {
-                ResumePoint resumePoint = new ResumePoint(
-                        progressDirectory, file, topic.description().topicId() + "/" + partitioner);
-                resumePoints.add(resumePoint);
-                new FileImport(file, output).sendRows(sender, resumePoint);
-            }
+        for (Path file : files) {
+            resumePoints.add(
+                    new ResumePoint(progressDirectory, file, topic.description().topicId() + "/" + partitioner));
         }
-        if (!topic.waitUntilApplied(timeout, output)) {
-            throw new IllegalStateException("All rows are in topic "
-                    + topic.description().name() + ", but the workers applied none of the rest for "
-                    + timeout.toSeconds() + " s. Check 'attest status', then run this command again to wait for them");
+        try (ImportSession session = topic.openSession(connection, timeout, output)) {
+            int writerCount = Math.min(threadCount, files.size());
+            List<Jobs.Job> jobs = FileImport.createJobs(
+                    resumePoints, () -> new ImportWriter(session, partitioner, mismatch, writerCount), output);
+            session.runImport(computeImportId(), () -> Jobs.runJobs(jobs, writerCount));
+        }
+        for (ResumePoint resumePoint : resumePoints) {
+            resumePoint.checkFileUnchanged();
         }
         for (ResumePoint resumePoint : resumePoints) {
             resumePoint.delete();
@@ -134,9 +138,16 @@ public final class ImportCommand implements Callable<Integer> {
         return Main.SUCCESS;
     }
 
-    static Producer<byte[], byte[]> createProducer(ConnectionOptions connection) {
-        Map<String, Object> settings = connection.getClientProperties(KafkaScope.PRODUCER);
-        settings.putIfAbsent("compression.type", "lz4");
-        return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    /** Depends only on the files' content, so that a resumed import closes the one that was killed. */
+    private long computeImportId() throws IOException {
+        long importId = 0;
+        for (Path file : files) {
+            try (InputStream input = Files.newInputStream(file)) {
+                importId += UUID.nameUUIDFromBytes(input.readNBytes(FINGERPRINT_BYTES))
+                                .getLeastSignificantBits()
+                        + Files.size(file);
+            }
+        }
+        return importId;
     }
 }

@@ -1,28 +1,25 @@
 package dev.attest.cli.importer;
 
+import dev.attest.cli.ConnectionOptions;
 import dev.attest.config.ConfigurationException;
+import dev.attest.config.KafkaScope;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.payments.Payments;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** An application's import topic, and how far its workers have applied it. */
 record ImportTopic(Admin admin, String applicationId, TopicDescription description) {
-    private static final long POLL_INTERVAL_MS = 250;
-    private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(3);
+    static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
 
     static ImportTopic open(Admin admin, String applicationId) throws ExecutionException, InterruptedException {
         return new ImportTopic(
@@ -51,43 +48,32 @@ record ImportTopic(Admin admin, String applicationId, TopicDescription descripti
         return description.partitions().size();
     }
 
-    /**
-     * Waits until the workers have committed every batch that the topic has now. The consumer group's offsets are copies
-     * of committed positions, so they can be behind the commits but never ahead of them.
-     *
-     * @return false if the workers made no progress for {@code timeout}
-     */
-    boolean waitUntilApplied(Duration timeout, PrintWriter output) throws ExecutionException, InterruptedException {
-        Map<TopicPartition, OffsetSpec> request = IntStream.range(0, getPartitionCount())
-                .boxed()
-                .collect(Collectors.toMap(
-                        index -> new TopicPartition(description.name(), index), index -> OffsetSpec.latest()));
-        var ends = admin.listOffsets(request).all().get();
-        long previousCount = Long.MAX_VALUE;
-        long progressNs = System.nanoTime();
-        long reportNs = progressNs;
-        while (System.nanoTime() - progressNs < timeout.toNanos()) {
-            Map<TopicPartition, OffsetAndMetadata> applied = admin.listConsumerGroupOffsets(applicationId)
-                    .partitionsToOffsetAndMetadata()
-                    .get();
-            long remainingCount = 0;
-            for (var end : ends.entrySet()) {
-                OffsetAndMetadata position = applied.get(end.getKey());
-                remainingCount += Math.max(0, end.getValue().offset() - (position == null ? 0 : position.offset()));
+    /** @param timeout how long the workers may make no progress */
+    ImportSession openSession(ConnectionOptions connection, Duration timeout, PrintWriter output) {
+        Map<String, Object> settings = connection.getClientProperties(KafkaScope.PRODUCER);
+        settings.putIfAbsent("compression.type", "lz4");
+        // The markers and the totals rely on the order and the durability of confirmed writes.
+        settings.putAll(Map.of("acks", "all", "enable.idempotence", true));
+        return new ImportSession(
+                new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()),
+                description.name(),
+                new ImportProgress(getPartitionCount(), this::fetchPositions, timeout, output));
+    }
+
+    /** Reads the consumer group's offsets, which are copies of committed positions. */
+    private ImportProgress.Positions fetchPositions() {
+        long[] offsets = new long[getPartitionCount()];
+        boolean hasPayments = false;
+        for (var entry : ClusterAdmin.getResult(
+                        admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata())
+                .entrySet()) {
+            long offset = entry.getValue() == null ? 0 : entry.getValue().offset();
+            if (entry.getKey().topic().equals(description.name())) {
+                offsets[entry.getKey().partition()] = offset;
+            } else {
+                hasPayments |= offset > 0;
             }
-            if (remainingCount == 0) {
-                return true;
-            }
-            if (remainingCount < previousCount) {
-                previousCount = remainingCount;
-                progressNs = System.nanoTime();
-            }
-            if (System.nanoTime() - reportNs >= REPORT_INTERVAL_NS) {
-                reportNs = System.nanoTime();
-                output.printf(Locale.ROOT, "Waiting for the workers to apply %,d batches%n", remainingCount);
-            }
-            Thread.sleep(POLL_INTERVAL_MS);
         }
-        return false;
+        return new ImportProgress.Positions(offsets, hasPayments);
     }
 }

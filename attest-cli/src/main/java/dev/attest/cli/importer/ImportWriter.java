@@ -1,10 +1,6 @@
 package dev.attest.cli.importer;
 
 import dev.attest.payments.ImportBatch;
-import java.util.concurrent.atomic.AtomicReference;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Collects rows in one batch per partition, and sends the batches to the import topic. */
@@ -14,27 +10,24 @@ final class ImportWriter implements RowDecoder.Router {
     /** With thousands of partitions, small batches make the request rate the limit of an import. */
     private static final long BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-    private final Producer<byte[], byte[]> producer;
-    private final String topic;
+    private final ImportSession session;
     private final Partitioner partitioner;
     private final @Nullable String partitionerMismatch;
     private final @Nullable ImportBatch[] batches;
     private final int batchBytes;
-    private final AtomicReference<Exception> failure = new AtomicReference<>();
 
-    /** @param partitionerMismatch why rows without a partition field must be refused, or null */
+    /**
+     * @param partitionerMismatch why rows without a partition field must be refused, or null
+     * @param writerCount the number of writers that share the heap
+     */
     ImportWriter(
-            Producer<byte[], byte[]> producer,
-            String topic,
-            int partitionCount,
-            Partitioner partitioner,
-            @Nullable String partitionerMismatch) {
-        this.producer = producer;
-        this.topic = topic;
+            ImportSession session, Partitioner partitioner, @Nullable String partitionerMismatch, int writerCount) {
+        this.session = session;
         this.partitioner = partitioner;
         this.partitionerMismatch = partitionerMismatch;
-        batches = new ImportBatch[partitionCount];
-        batchBytes = (int) Math.max(MIN_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, BUFFER_BYTES / partitionCount));
+        batches = new ImportBatch[session.getPartitionCount()];
+        batchBytes =
+                (int) Math.max(MIN_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, BUFFER_BYTES / writerCount / batches.length));
     }
 
     @Override
@@ -61,25 +54,14 @@ final class ImportWriter implements RowDecoder.Router {
         for (int index = 0; index < batches.length; index++) {
             sendBatch(index);
         }
-        producer.flush();
-        throwFailure();
+        session.flushBatches();
     }
 
     private void sendBatch(int index) {
-        throwFailure();
         ImportBatch batch = batches[index];
         batches[index] = null;
         if (batch != null) {
-            var unused = producer.send(
-                    new ProducerRecord<>(topic, index, batch.getTimestampMs(), null, batch.toByteArray()),
-                    (metadata, error) -> failure.compareAndSet(null, error));
-        }
-    }
-
-    private void throwFailure() {
-        Exception error = failure.get();
-        if (error != null) {
-            throw new KafkaException("Cannot write to topic " + topic + ": " + error.getMessage(), error);
+            session.sendBatch(index, batch);
         }
     }
 }

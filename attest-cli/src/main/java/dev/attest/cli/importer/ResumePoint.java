@@ -16,6 +16,8 @@ import org.apache.kafka.common.utils.Utils;
 final class ResumePoint {
     private static final int FORMAT_VERSION = 1;
 
+    private final Path file;
+    private final String fileVersion;
     private final Path path;
     private final String prefix;
 
@@ -24,8 +26,25 @@ final class ResumePoint {
         byte[] fileName = file.toAbsolutePath().normalize().toString().getBytes(StandardCharsets.UTF_8);
         path = directory.resolve(
                 file.getFileName() + "." + HexFormat.of().toHexDigits(Utils.murmur2(fileName)) + ".import-progress");
-        prefix = "version=" + FORMAT_VERSION + " size=" + Files.size(file) + " modified="
-                + Files.getLastModifiedTime(file) + " destination=" + destination + " rows=";
+        this.file = file;
+        fileVersion = describeVersion(file);
+        prefix = "version=" + FORMAT_VERSION + " " + fileVersion + " destination=" + destination + " rows=";
+    }
+
+    Path getFile() {
+        return file;
+    }
+
+    void checkFileUnchanged() throws IOException {
+        if (!describeVersion(file).equals(fileVersion)) {
+            throw new IllegalStateException(
+                    file
+                            + " changed during the import, so rows can be missing. Run this command again when the file is complete");
+        }
+    }
+
+    private static String describeVersion(Path file) throws IOException {
+        return "size=" + Files.size(file) + " modified=" + Files.getLastModifiedTime(file);
     }
 
     long readRowCount() throws IOException {

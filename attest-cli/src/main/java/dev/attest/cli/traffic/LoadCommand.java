@@ -9,8 +9,8 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.load.IdStyle;
 import dev.attest.harness.load.LoadGenerator;
 import dev.attest.harness.load.LoadSettings;
-import dev.attest.harness.load.PaymentSource;
 import dev.attest.harness.load.Workload;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
@@ -89,16 +89,18 @@ public final class LoadCommand implements Callable<Integer> {
     boolean isImport;
 
     @Override
-    public Integer call() throws InterruptedException, ExecutionException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         if (isImport) {
             long count = Objects.requireNonNullElse(eventCount, DEFAULT_EVENT_COUNT);
-            GeneratedImport.sendIds(
-                    connection,
-                    new PaymentSource(workload.createWorkload(seed).withIdStyle(idStyle)),
-                    firstIndex,
-                    count,
-                    eventsPerSecond);
-            System.out.printf(Locale.ROOT, "Sent %,d IDs. Seed %d, next index %d.%n", count, seed, firstIndex + count);
+            new GeneratedImport(
+                            workload.createWorkload(seed).withIdStyle(idStyle),
+                            firstIndex,
+                            count,
+                            eventsPerSecond,
+                            threadCount)
+                    .importIds(connection);
+            System.out.printf(
+                    Locale.ROOT, "Imported %,d IDs. Seed %d, next index %d.%n", count, seed, firstIndex + count);
         } else {
             sendPayments();
         }

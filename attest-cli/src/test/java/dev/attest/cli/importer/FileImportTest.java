@@ -12,6 +12,8 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -126,6 +128,29 @@ class FileImportTest {
     }
 
     @Test
+    void totalsOfFilesThatAreReadInParallelKeepTheirOrder() throws IOException {
+        List<String> lines = JSON.lines().filter(line -> !line.isEmpty()).toList();
+        Path first =
+                Files.writeString(directory.resolve("a.jsonl"), (lines.get(0) + "\n").repeat(10_000) + lines.get(2));
+        Path second =
+                Files.writeString(directory.resolve("b.jsonl"), lines.get(2).replace("-5", "9"));
+        sendFiles(List.of(first, second), null);
+
+        ImportBatch expected = new ImportBatch();
+        expected.addTotal("é,1".getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(9, 2));
+        assertThat(producer.history()).last().extracting(ProducerRecord::value).isEqualTo(expected.toByteArray());
+    }
+
+    @Test
+    void fileThatGrowsDuringTheImportIsReported() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.jsonl"), JSON);
+        ResumePoint resumePoint = new ResumePoint(directory, file, "destination");
+        resumePoint.checkFileUnchanged();
+        Files.writeString(file, JSON + JSON);
+        assertThatThrownBy(resumePoint::checkFileUnchanged).hasMessageContaining("a.jsonl changed during the import");
+    }
+
+    @Test
     void partitionersMatchTheirPublishedTestVectors() {
         assertThat(Partitioner.CRC32.selectPartition("123456789".getBytes(UTF_8), 1_000))
                 .isEqualTo((int) (0xCBF43926L % 1_000));
@@ -151,9 +176,28 @@ class FileImportTest {
     }
 
     private void sendFile(Path file, String partitionerMismatch) throws IOException {
-        new FileImport(file, new PrintWriter(output))
-                .sendRows(
-                        new ImportWriter(producer, "import", 8, Partitioner.MURMUR2, partitionerMismatch),
-                        new ResumePoint(directory, file, "destination"));
+        sendFiles(List.of(file), partitionerMismatch);
+    }
+
+    private void sendFiles(List<Path> files, String partitionerMismatch) throws IOException {
+        PrintWriter printer = new PrintWriter(output);
+        ImportSession session = new ImportSession(
+                producer,
+                "import",
+                new ImportProgress(8, () -> new ImportProgress.Positions(new long[8], false), Duration.ZERO, printer));
+        List<ResumePoint> resumePoints = new ArrayList<>();
+        for (Path file : files) {
+            resumePoints.add(new ResumePoint(directory, file, "destination"));
+        }
+        try {
+            Jobs.runJobs(
+                    FileImport.createJobs(
+                            resumePoints,
+                            () -> new ImportWriter(session, Partitioner.MURMUR2, partitionerMismatch, 1),
+                            printer),
+                    files.size());
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
     }
 }

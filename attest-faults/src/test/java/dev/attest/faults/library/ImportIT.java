@@ -9,6 +9,7 @@ import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
+import dev.attest.payments.Payments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -70,8 +74,13 @@ class ImportIT {
             ChildProcess worker = job.startWorker();
             job.waitForVerdicts();
             worker.kill();
-            assertThat(runImport.apply("--timeout=1s").requireExitCode(1)).contains("run this command again");
+            assertThat(runImport.apply("--timeout=1s").requireExitCode(1))
+                    .contains("sent no rows", "run this command again");
             worker.start();
+            String validTotals = Files.readString(totals);
+            Files.writeString(totals, validTotals + "{");
+            assertThat(runImport.apply("--timeout=2m").requireExitCode(2)).contains("totals.jsonl, line 501");
+            Files.writeString(totals, validTotals);
             assertThat(runImport.apply("--timeout=2m").requireExitCode(0))
                     .contains("resuming after row 50,000", "committed all rows");
             assertThat(runImport.apply("--timeout=2m").requireExitCode(0)).contains("sent 50,000 payment IDs");
@@ -86,6 +95,59 @@ class ImportIT {
             assertThat(results.get(getId(ID_COUNT))).contains("accepted", "\"total_minor\":1,\"payment_count\":8,");
             assertThat(runImport.apply("--partitioner=crc32").requireExitCode(2))
                     .contains("use --partitioner murmur2");
+        }
+    }
+
+    @Test
+    void paymentsDoNotOvertakeEarlierRowsAfterAnOutage() throws IOException {
+        int idCount = 200_000;
+        try (LocalCluster cluster =
+                        LocalCluster.start(directory.resolve("cluster"), 1, BrokerOptions.createForTests());
+                PaymentsJob job = new PaymentsJob(
+                        cluster, directory, "outage", PARTITION_COUNT, Duration.ofDays(7), Workload.DEFAULT)) {
+            ChildProcess worker = job.startWorker();
+            job.waitForVerdicts();
+            CompletableFuture<CommandResult> importResult = CompletableFuture.supplyAsync(() -> job.runCommand(
+                    "load", "--import", "--seed=5", "--threads=2", "--rate=50000", "--count=" + idCount));
+            waitForSentIds(cluster, job, 1);
+            worker.kill();
+            waitForSentIds(cluster, job, idCount);
+            String input = "--input=" + job.getInputTopic();
+            job.runCommand("load", input, "--seed=5", "--first-index=" + (idCount - 1_000), "--count=1000")
+                    .requireExitCode(0);
+            boolean hasExitedEarly = importResult.isDone();
+
+            job.startWorker();
+
+            assertThat(job.runCommand(
+                                    "check",
+                                    input,
+                                    "--output=" + job.getOutputTopic(),
+                                    "--imported-seed=5",
+                                    "--imported-count=" + idCount)
+                            .requireExitCode(0))
+                    .contains("(0 accepted, 1,000 duplicate");
+            assertThat(hasExitedEarly).isFalse();
+            importResult.join().requireExitCode(0);
+        }
+    }
+
+    /** Waits until the import topic has {@code idCount} generated IDs. */
+    private static void waitForSentIds(LocalCluster cluster, PaymentsJob job, long idCount) {
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", cluster.getBootstrapServers(), "auto.offset.reset", "earliest");
+        Pattern merchant = Pattern.compile("merchant-");
+        AtomicLong sentCount = new AtomicLong();
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(IntStream.range(0, PARTITION_COUNT)
+                    .mapToObj(index -> new TopicPartition(Payments.IMPORTS.resolveName(job.getApplicationId()), index))
+                    .toList());
+            await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> {
+                consumer.poll(Duration.ofMillis(50))
+                        .forEach(batch -> sentCount.addAndGet(
+                                merchant.matcher(batch.value()).results().count()));
+                return sentCount.get() >= idCount;
+            });
         }
     }
 
