@@ -43,6 +43,10 @@ public final class PaymentRules {
                 : writer.writeRejection(partition, offset, reason);
     }
 
+    public static byte[] encodeTotal(long totalMinor, long paymentCount) {
+        return ByteBuffer.allocate(16).putLong(totalMinor).putLong(paymentCount).array();
+    }
+
     private byte[] applyPayment(byte[] merchant, long offset) {
         byte[] totalKey = StateKeys.encodeTotalKey(merchant, payment.currency);
         byte[] stored = state.getTotal(totalKey);
@@ -60,7 +64,7 @@ public final class PaymentRules {
         count++;
         state.putStamp(seenKey, streamTimeSeconds);
         state.putTotal(
-                totalKey, ByteBuffer.allocate(16).putLong(total).putLong(count).array());
+                totalKey, encodeTotal(total, count));
         return writer.writePayment(partition, offset, false, payment, total, count);
     }
 }

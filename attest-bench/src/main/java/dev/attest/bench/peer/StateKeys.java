@@ -20,7 +20,7 @@ public final class StateKeys {
 
     private StateKeys() {}
 
-    static byte[] encodeTotalKey(byte[] merchant, byte[] currency) {
+    public static byte[] encodeTotalKey(byte[] merchant, byte[] currency) {
         byte[] key = Arrays.copyOf(merchant, merchant.length + currency.length);
         System.arraycopy(currency, 0, key, merchant.length, currency.length);
         return key;

@@ -24,6 +24,10 @@ public record StreamsSystem(String name, List<String> properties) implements Sys
         return job.applicationId() + "-seen-changelog";
     }
 
+    public static String getTotalsChangelogTopic(Job job) {
+        return job.applicationId() + "-totals-changelog";
+    }
+
     @Override
     public List<String> createCommand(WorkerSpec spec) {
         List<String> command = PeerCommand.createCommand("attest-bench", StreamsPayments.class.getName(), spec);
@@ -53,7 +57,7 @@ public record StreamsSystem(String name, List<String> properties) implements Sys
 
     @Override
     public List<String> listChangelogTopics(Job job) {
-        return List.of(getIdChangelogTopic(job), job.applicationId() + "-totals-changelog");
+        return List.of(getIdChangelogTopic(job), getTotalsChangelogTopic(job));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.attest.bench.testbed;
 import dev.attest.bench.system.AssignmentReader;
 import dev.attest.bench.system.AttestSystem;
 import dev.attest.bench.system.Job;
+import dev.attest.bench.system.StreamsSystem;
 import dev.attest.bench.system.SystemUnderTest;
 import dev.attest.bench.system.WorkerSpec;
 import dev.attest.harness.cluster.ChildProcess;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 public final class Deployment implements AutoCloseable {
     private static final String CHECKED_OFFSETS_FILE = "checked-offsets";
     private static final String IMPORTED_FILE = "imported";
+private static final String IMPORTED_TOTALS_FILE = "imported-totals";
 
     private final Testbed testbed;
     private final SystemUnderTest system;
@@ -136,6 +138,26 @@ public final class Deployment implements AutoCloseable {
         Files.createFile(marker);
     }
 
+    /** Imports the input's opening totals, if any, into one worker, unless an earlier run has. */
+    public void importTotals() throws IOException {
+        Path marker = directory.resolve(IMPORTED_TOTALS_FILE);
+        if (!input.hasOpeningTotals() || Files.exists(marker)) {
+            return;
+        }
+        if (system instanceof AttestSystem attest) {
+            startOnAllCores(1, 0);
+            testbed.runOnAllCores(
+                    new AttestTotalsImport(testbed, job, attest.launcher(), input.getWorkload())::importTotals);
+            stopWorkers();
+        } else if (system instanceof StreamsSystem) {
+            testbed.runOnAllCores(
+                    new StreamsTotalsImport(testbed, job, input.getWorkload(), getStateDirectory(0))::importTotals);
+        } else {
+            throw new IllegalArgumentException("system " + system.name() + " cannot import totals");
+        }
+        Files.createFile(marker);
+    }
+
     /** Processes all input, and at least one window of it, with {@code workerCount} workers on all cores. */
     public void fillState(ResultCheck check, int workerCount, int standbyCount) {
         startOnAllCores(workerCount, standbyCount);
@@ -191,7 +213,8 @@ public final class Deployment implements AutoCloseable {
                 directory.resolve(CHECKED_OFFSETS_FILE),
                 input.getLiveIdCount() + importedCount,
                 (merchantId, paymentId) ->
-                        importedCount > 0 && source.containsPayment(importedCount, merchantId, paymentId));
+                        importedCount > 0 && source.containsPayment(importedCount, merchantId, paymentId),
+ merchantId -> input.hasOpeningTotals() ? source.getOpeningTotal(merchantId) : null);
     }
 
     public AssignmentReader openAssignmentReader() {

@@ -21,6 +21,7 @@ public final class Input {
     private final Workload workload;
     private final long liveIdCount;
     private final long importedIdCount;
+private boolean hasOpeningTotals;
 
     /** Creates the topic unless an earlier run with the same parameters left it. */
     public Input(
@@ -36,6 +37,16 @@ public final class Input {
         String suffix = importedIdCount == 0 ? "" : "-" + importedIdCount;
         topic = new Topic(testbed.getCluster(), name + "-" + liveIdCount + suffix, partitionCount);
         topic.createIfAbsent();
+    }
+
+    /** Sets whether every merchant of the workload starts with an imported total. */
+    public Input setOpeningTotals(boolean value) {
+        hasOpeningTotals = value;
+        return this;
+    }
+
+    boolean hasOpeningTotals() {
+        return hasOpeningTotals;
     }
 
     public Topic getTopic() {

@@ -13,6 +13,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import dev.attest.harness.load.OpeningTotal;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.function.BiPredicate;
 import org.apache.kafka.common.TopicPartition;
 
@@ -32,7 +35,7 @@ public final class ResultCheck implements AutoCloseable {
     private final Checker checker;
     private final Duration idleTimeout;
 
-    ResultCheck(Job job, Topic output, Path offsetsFile, long idCount, BiPredicate<String, String> isImported)
+    ResultCheck(Job job, Topic output, Path offsetsFile, long idCount, BiPredicate<String, String> isImported, Function<String, @Nullable OpeningTotal> openingTotals)
             throws IOException {
         this.output = output;
         this.offsetsFile = offsetsFile;
@@ -44,7 +47,7 @@ public final class ResultCheck implements AutoCloseable {
         }
         checker = Checker.start(new CheckSettings(job.bootstrapServers(), job.inputTopic(), output.name())
                 .setWindow(Job.WINDOW)
-                .setPreloadedIds(isImported)
+                .setPreloadedIds(isImported).setOpeningTotals(openingTotals)
                 // Each reader has two threads, and its fetches take CPU time from the brokers.
                 .setReaderCount(Math.min(MAX_READER_COUNT, (Runtime.getRuntime().availableProcessors() + 1) / 2))
                 .setFirstOffsets(firstOffsets));

@@ -3,7 +3,7 @@ package dev.attest.bench.testbed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.bench.peer.StateKeys;
-import dev.attest.bench.peer.streams.SeenStoreWriter;
+import dev.attest.bench.peer.streams.StoreWriter;
 import dev.attest.bench.system.Job;
 import dev.attest.bench.system.StreamsSystem;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -69,7 +69,7 @@ final class StreamsImport {
                 changelog.name(),
                 job.partitionCount(),
                 Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", Long.toString(Job.WINDOW.toMillis())));
-        runInParallel(
+        ParallelSteps.runSteps(
                 IntStream.range(0, coreCount)
                         .<Runnable>mapToObj(share -> () -> computePartitions(share))
                         .toList(),
@@ -79,25 +79,13 @@ final class StreamsImport {
         IntStream.range(0, senderCount).forEach(sender -> steps.add(() -> sendChanges(sender, senderCount)));
         IntStream.range(0, job.partitionCount())
                 .forEach(partition -> steps.add(() -> writeStore(partition, stateDirectories)));
-        runInParallel(steps, coreCount + senderCount);
+        ParallelSteps.runSteps(steps, coreCount + senderCount);
         long recordCount = changelog.sumEndOffsets();
         if (recordCount != idCount) {
             throw new IllegalStateException(changelog.name() + " has " + recordCount + " records; expected " + idCount);
         }
         // RocksDB evicts a file from the page cache when it is written for ingestion, but not when a worker writes it.
         Host.loadIntoPageCache(stateDirectories.get(0));
-    }
-
-    private static void runInParallel(List<Runnable> steps, int threadCount) {
-        ExecutorService executor = Executors.newFixedThreadPool(threadCount);
-        try {
-            steps.stream()
-                    .map(step -> CompletableFuture.runAsync(step, executor))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        } finally {
-            executor.shutdownNow();
-        }
     }
 
     private void computePartitions(long share) {
@@ -129,7 +117,7 @@ final class StreamsImport {
 
     private void writeStore(int partition, List<Path> stateDirectories) {
         Path scratchDirectory = stateDirectories.get(0).resolveSibling("import-" + partition);
-        try (SeenStoreWriter writer = new SeenStoreWriter(scratchDirectory)) {
+        try (StoreWriter writer = StoreWriter.forIds(scratchDirectory)) {
             long entryCount = 0;
             for (IntStream.Builder indexes : groupIndexes(partition)) {
                 List<Map.Entry<byte[], byte[]>> entries = indexes.build()
@@ -177,6 +165,6 @@ final class StreamsImport {
     }
 
     private byte[] encodeValue(long index) {
-        return SeenStoreWriter.encodeStamp(firstStampSeconds + STAMP_SPAN.toSeconds() * index / idCount);
+        return StoreWriter.encodeStamp(firstStampSeconds + STAMP_SPAN.toSeconds() * index / idCount);
     }
 }

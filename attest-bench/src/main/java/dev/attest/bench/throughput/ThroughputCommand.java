@@ -39,7 +39,7 @@ public final class ThroughputCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "steady,backlog",
             description =
-                    "steady, backlog, backlog-4-cores, uncached, hot-merchant, retry-storm, prefixed-ids, long-ids, 1-partition, N-partitions for any N, 1m-merchants, large-totals (default: ${DEFAULT-VALUE}).")
+                    "steady, backlog, backlog-4-cores, uncached, hot-merchant, retry-storm, prefixed-ids, long-ids, 1-partition, N-partitions for any N, 1m-merchants, large-totals, Nm-totals for N million imported totals (default: ${DEFAULT-VALUE}).")
     private List<String> scenarioNames = List.of();
 
     private Report report = new Report(null);
@@ -72,12 +72,13 @@ public final class ThroughputCommand implements Callable<Integer> {
                 scenario.workload(),
                 scenario.partitionCount(),
                 testbedOptions.liveIdCount,
-                testbedOptions.importedIdCount);
+                testbedOptions.importedIdCount).setOpeningTotals(scenario.mode() == ThroughputScenario.Mode.OPENING_TOTALS);
         List<Deployment> deployments = new ArrayList<>();
         for (SystemUnderTest system : systems) {
             Deployment deployment = new Deployment(testbed, system, input);
             deployments.add(deployment);
             deployment.importIds(1, 0);
+deployment.importTotals();
         }
         for (Deployment deployment : deployments) {
             if (!deployment.isFilled()) {

@@ -3,6 +3,9 @@ package dev.attest.harness.check;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import dev.attest.harness.load.OpeningTotal;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
@@ -14,7 +17,8 @@ public final class CheckSettings {
     Duration window = Duration.ofDays(7);
     IntPredicate partitionFilter = partition -> true;
     BiPredicate<String, String> isPreloaded = (merchantId, paymentId) -> false;
-    Map<Integer, Long> firstOffsets = Map.of();
+    Function<String, @Nullable OpeningTotal> openingTotals = merchantId -> null;
+Map<Integer, Long> firstOffsets = Map.of();
     int readerCount = 1;
 
     public CheckSettings(String bootstrapServers, String inputTopic, String outputTopic) {
@@ -36,6 +40,12 @@ public final class CheckSettings {
     /** Names the (merchant ID, payment ID) pairs that were imported without totals and stay inside the window. */
     public CheckSettings setPreloadedIds(BiPredicate<String, String> isPreloaded) {
         this.isPreloaded = isPreloaded;
+        return this;
+    }
+
+    /** {@code openingTotals} returns the imported total of a merchant ID, or null. */
+    public CheckSettings setOpeningTotals(Function<String, @Nullable OpeningTotal> openingTotals) {
+        this.openingTotals = openingTotals;
         return this;
     }
 

@@ -145,7 +145,7 @@ public final class Checker implements AutoCloseable {
                     + " has " + inputCount + " and " + settings.outputTopic + " has " + outputCount);
         }
         IntStream.range(0, inputCount).filter(settings.partitionFilter).forEach(index -> {
-            PaymentModel model = new PaymentModel(settings.window, settings.isPreloaded);
+            PaymentModel model = new PaymentModel(settings.window, settings.isPreloaded, settings.openingTotals);
             partitions.put(index, new PartitionChecker(index, model, settings.firstOffsets.getOrDefault(index, 0L)));
         });
         if (partitions.isEmpty()) {

@@ -2,6 +2,9 @@ package dev.attest.harness.check;
 
 import java.time.Duration;
 import java.util.Arrays;
+import dev.attest.harness.load.OpeningTotal;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.function.BiPredicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -11,6 +14,7 @@ public final class PaymentModel {
 
     private final long windowSeconds;
     private final BiPredicate<String, String> isPreloaded;
+private final Function<String, @Nullable OpeningTotal> openingTotals;
     /** From (merchant, payment ID) to the stamp in seconds plus 1. */
     private final FingerprintMap stamps = new FingerprintMap();
     /** From (merchant, currency) to the index in {@link #totals} of its total, which its count follows. */
@@ -21,10 +25,14 @@ public final class PaymentModel {
     private int totalsLength = 2;
     private long streamTimeMs;
 
-    /** {@code isPreloaded} tells whether a (merchant, payment ID) pair was imported; such a pair never expires. */
-    public PaymentModel(Duration window, BiPredicate<String, String> isPreloaded) {
+    /**
+     * {@code isPreloaded} tells whether a (merchant, payment ID) pair was imported; such a pair never expires.
+     * {@code openingTotals} returns the imported total of a merchant, or null.
+     */
+    public PaymentModel(Duration window, BiPredicate<String, String> isPreloaded, Function<String, @Nullable OpeningTotal> openingTotals) {
         this.windowSeconds = window.toSeconds();
         this.isPreloaded = isPreloaded;
+this.openingTotals = openingTotals;
     }
 
     /** Applies the partition's next committed input and returns the result that the contract requires. */
@@ -37,7 +45,8 @@ public final class PaymentModel {
             return Result.createRejection(input.partition(), input.offset());
         }
         int totalIndex = (int) totalIndexes.select(payment.merchantId(), payment.currency());
-        long newStamp = streamTimeMs / 1000 + 1;
+        totalIndex = totalIndex == 0 ? loadOpeningTotal(payment) : totalIndex;
+long newStamp = streamTimeMs / 1000 + 1;
         long oldStamp = stamps.select(payment.merchantId(), payment.paymentId());
         boolean isDuplicate = (oldStamp != 0 && newStamp - oldStamp <= windowSeconds)
                 || isPreloaded.test(payment.merchantId(), payment.paymentId());
@@ -61,6 +70,18 @@ public final class PaymentModel {
                 totals[totalIndex + 1],
                 input.partition(),
                 input.offset());
+    }
+
+    /** Returns the index of the total, or 0 if none was imported. */
+    private int loadOpeningTotal(Payment payment) {
+        OpeningTotal opening = openingTotals.apply(payment.merchantId());
+        if (opening == null || !opening.currency().equals(payment.currency())) {
+            return 0;
+        }
+        int totalIndex = allocateTotal();
+        totals[totalIndex] = opening.totalMinor();
+        totals[totalIndex + 1] = opening.paymentCount();
+        return totalIndex;
     }
 
     private int allocateTotal() {

@@ -2,6 +2,7 @@ package dev.attest.harness.load;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,12 @@ public final class PaymentSource {
         AMOUNT,
         IS_DUPLICATE,
         ORIGINAL,
-        IS_MALFORMED
-    }
+        IS_MALFORMED,
+OPENING_TOTAL
+}
 
-    private static final int RECENT_EVENT_COUNT = 10_000;
+    private static final String MERCHANT_PREFIX = "merchant-";
+private static final int RECENT_EVENT_COUNT = 10_000;
     private static final int STORM_PERIOD = 100_000;
     private static final int STORM_ORIGINAL_COUNT = 100;
     private static final List<String> CURRENCIES = List.of("EUR", "USD", "GBP", "jpy");
@@ -83,6 +86,22 @@ public final class PaymentSource {
                 && getMerchantId(index).equals(merchantId);
     }
 
+    /** Returns a total to import for the merchant with index {@code merchant}, in its main currency. */
+    public OpeningTotal getOpeningTotal(int merchant) {
+        long random = drawBits(Draw.OPENING_TOTAL, merchant);
+        long paymentCount = 1 + (random & 0xfff);
+        return new OpeningTotal(
+                formatMerchantId(merchant),
+                CURRENCIES.get(merchant % CURRENCIES.size()).toUpperCase(Locale.ROOT),
+                (random >>> 32) % (50_000 * paymentCount),
+                paymentCount);
+    }
+
+    /** Like {@link #getOpeningTotal(int)}, for the merchant ID of an event. */
+    public OpeningTotal getOpeningTotal(String merchantId) {
+        return getOpeningTotal(Integer.parseInt(merchantId.substring(MERCHANT_PREFIX.length())));
+    }
+
     private long findOriginal(long index) {
         long current = index;
         while (current > 0) {
@@ -105,7 +124,7 @@ public final class PaymentSource {
     }
 
     private static String formatMerchantId(int merchant) {
-        return "merchant-" + merchant;
+        return MERCHANT_PREFIX + merchant;
     }
 
     @SuppressWarnings("EnumOrdinal")

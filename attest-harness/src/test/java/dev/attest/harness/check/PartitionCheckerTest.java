@@ -27,7 +27,7 @@ class PartitionCheckerTest {
     private static final String LAST = "{\"status\":\"rejected\",\"reason\":\"empty\",\"partition\":0,\"offset\":4}";
 
     private final PartitionChecker checker =
-            new PartitionChecker(0, new PaymentModel(Duration.ofDays(7), (merchant, id) -> false), 0);
+            new PartitionChecker(0, new PaymentModel(Duration.ofDays(7), (merchant, id) -> false, merchant -> null), 0);
 
     @Test
     void acceptsCorrectResults() {

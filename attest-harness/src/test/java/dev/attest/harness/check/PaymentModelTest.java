@@ -5,6 +5,7 @@ import static dev.attest.harness.check.Records.formatPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.harness.load.IdStyle;
+import dev.attest.harness.load.OpeningTotal;
 import dev.attest.harness.load.PaymentSource;
 import dev.attest.harness.load.Workload;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class PaymentModelTest {
     private final PaymentModel model =
-            new PaymentModel(Duration.ofSeconds(10), (merchant, id) -> id.equals("imported"));
+            new PaymentModel(Duration.ofSeconds(10), (merchant, id) -> id.equals("imported"), merchant -> new OpeningTotal(merchant, "CHF", 70, 2));
 
     @Test
     void expiresAnIdOneSecondAfterTheWindowAndDoesNotRenewIt() {
@@ -38,6 +39,13 @@ class PaymentModelTest {
         assertThat(applyPayment(0, "b", 1)).isEqualTo("rejected");
         assertThat(applyPayment(0, "a", 1)).isEqualTo("duplicate");
         assertThat(applyPayment(0, "b", -1)).isEqualTo("accepted");
+    }
+
+    @Test
+    void addsPaymentsToTheOpeningTotalOfTheirCurrency() {
+        model.apply(createRecord(0, 0, "m", formatPayment("a", 5, "CHF")), 0);
+        assertThat(model.apply(createRecord(1, 0, "m", formatPayment("b", 5, "chf")), 0))
+                .isEqualTo(new Result("accepted", "b", "CHF", 80, 4, 0, 1));
     }
 
     @Test

@@ -48,7 +48,7 @@ final class StreamsState implements PaymentState {
 
     @Override
     public void putStamp(byte[] key, long nowSeconds) {
-        seen.put(key, SeenStoreWriter.encodeStamp(nowSeconds));
+        seen.put(key, StoreWriter.encodeStamp(nowSeconds));
         if (++insertCount % INSERTS_PER_SCAN == 0) {
             deleteExpiredEntries(nowSeconds);
         }

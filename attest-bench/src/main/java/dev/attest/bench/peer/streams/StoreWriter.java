@@ -16,6 +16,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -23,8 +24,11 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
-/** Builds one task's store of IDs from sorted entries, as Kafka Streams leaves it after a full compaction. */
-public final class SeenStoreWriter implements AutoCloseable {
+/** 
+ * Builds one store of a task from sorted entries, as Kafka Streams leaves it after a full compaction. The scratch
+ * directory must be new, and on the file system of the state directories. The caller deletes it.
+ */
+public final class StoreWriter implements AutoCloseable {
     /** The column family in which Kafka Streams records the last changelog offset that a store has applied. */
     private static final String OFFSETS_FAMILY = "offsets";
 
@@ -32,16 +36,25 @@ public final class SeenStoreWriter implements AutoCloseable {
     private final Options options = new Options();
     private final EnvOptions environment = new EnvOptions();
     private final List<String> files = new ArrayList<>();
-    private final Path scratchDirectory;
+    private final String storeName;
+private final Path scratchDirectory;
     private @Nullable SstFileWriter file;
 
-    /** {@code scratchDirectory} must be new, and on the file system of the state directories. The caller deletes it. */
-    public SeenStoreWriter(Path scratchDirectory) throws IOException {
+    private StoreWriter(String storeName, Path scratchDirectory) throws IOException {
+this.storeName = storeName;
         this.scratchDirectory = Files.createDirectories(scratchDirectory);
         options.setCreateIfMissing(true)
-                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL).setCompressionType(CompressionType.NO_COMPRESSION)
                 .setTableFormatConfig(new BlockBasedTableConfig());
-        tuning.setConfig(StreamsState.SEEN_STORE, options, Map.of());
+        tuning.setConfig(storeName, options, Map.of());
+    }
+
+    public static StoreWriter forIds(Path scratchDirectory) throws IOException {
+        return new StoreWriter(StreamsState.SEEN_STORE, scratchDirectory);
+    }
+
+    public static StoreWriter forTotals(Path scratchDirectory) throws IOException {
+        return new StoreWriter(StreamsState.TOTALS_STORE, scratchDirectory);
     }
 
     /** Returns the value of an ID, in the store and in its changelog. */
@@ -87,7 +100,7 @@ public final class SeenStoreWriter implements AutoCloseable {
             for (Path directory : applicationDirectories) {
                 Path stores = Files.createDirectories(directory.resolve("0_" + changelog.partition() + "/rocksdb"));
                 checkpoint.createCheckpoint(
-                        stores.resolve(StreamsState.SEEN_STORE).toString());
+                        stores.resolve(storeName).toString());
             }
         }
     }
@@ -98,7 +111,7 @@ public final class SeenStoreWriter implements AutoCloseable {
             file.close();
         }
         environment.close();
-        tuning.close(StreamsState.SEEN_STORE, options);
+        tuning.close(storeName, options);
         options.close();
     }
 
