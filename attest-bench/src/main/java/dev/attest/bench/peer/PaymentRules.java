@@ -63,8 +63,7 @@ public final class PaymentRules {
         }
         count++;
         state.putStamp(seenKey, streamTimeSeconds);
-        state.putTotal(
-                totalKey, encodeTotal(total, count));
+        state.putTotal(totalKey, encodeTotal(total, count));
         return writer.writePayment(partition, offset, false, payment, total, count);
     }
 }

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 public final class Deployment implements AutoCloseable {
     private static final String CHECKED_OFFSETS_FILE = "checked-offsets";
     private static final String IMPORTED_FILE = "imported";
-private static final String IMPORTED_TOTALS_FILE = "imported-totals";
+    private static final String IMPORTED_TOTALS_FILE = "imported-totals";
 
     private final Testbed testbed;
     private final SystemUnderTest system;
@@ -214,7 +214,7 @@ private static final String IMPORTED_TOTALS_FILE = "imported-totals";
                 input.getLiveIdCount() + importedCount,
                 (merchantId, paymentId) ->
                         importedCount > 0 && source.containsPayment(importedCount, merchantId, paymentId),
- merchantId -> input.hasOpeningTotals() ? source.getOpeningTotal(merchantId) : null);
+                merchantId -> input.hasOpeningTotals() ? source.getOpeningTotal(merchantId) : null);
     }
 
     public AssignmentReader openAssignmentReader() {

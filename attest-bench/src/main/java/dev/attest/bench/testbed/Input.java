@@ -21,7 +21,7 @@ public final class Input {
     private final Workload workload;
     private final long liveIdCount;
     private final long importedIdCount;
-private boolean hasOpeningTotals;
+    private boolean hasOpeningTotals;
 
     /** Creates the topic unless an earlier run with the same parameters left it. */
     public Input(

@@ -5,6 +5,7 @@ import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.check.CheckSettings;
 import dev.attest.harness.check.Checker;
 import dev.attest.harness.check.WaitRecorder;
+import dev.attest.harness.load.OpeningTotal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,11 +14,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import dev.attest.harness.load.OpeningTotal;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks every result of one job against the model. Checked results are deleted to save space, and a file records how
@@ -35,7 +35,13 @@ public final class ResultCheck implements AutoCloseable {
     private final Checker checker;
     private final Duration idleTimeout;
 
-    ResultCheck(Job job, Topic output, Path offsetsFile, long idCount, BiPredicate<String, String> isImported, Function<String, @Nullable OpeningTotal> openingTotals)
+    ResultCheck(
+            Job job,
+            Topic output,
+            Path offsetsFile,
+            long idCount,
+            BiPredicate<String, String> isImported,
+            Function<String, @Nullable OpeningTotal> openingTotals)
             throws IOException {
         this.output = output;
         this.offsetsFile = offsetsFile;
@@ -47,7 +53,8 @@ public final class ResultCheck implements AutoCloseable {
         }
         checker = Checker.start(new CheckSettings(job.bootstrapServers(), job.inputTopic(), output.name())
                 .setWindow(Job.WINDOW)
-                .setPreloadedIds(isImported).setOpeningTotals(openingTotals)
+                .setPreloadedIds(isImported)
+                .setOpeningTotals(openingTotals)
                 // Each reader has two threads, and its fetches take CPU time from the brokers.
                 .setReaderCount(Math.min(MAX_READER_COUNT, (Runtime.getRuntime().availableProcessors() + 1) / 2))
                 .setFirstOffsets(firstOffsets));

@@ -60,7 +60,8 @@ record StreamsTotalsImport(Testbed testbed, Job job, Workload workload, Path sta
                 MAX_WRITER_COUNT);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Without the record, Kafka Streams wipes the store and fails the check.
+    @SuppressWarnings(
+            "FutureReturnValueIgnored") // Without the record, Kafka Streams wipes the store and fails the check.
     private void writeStore(TopicPartition changelog, Stream<OpeningTotal> totals) {
         List<Map.Entry<byte[], byte[]>> entries = totals.map(total -> Map.entry(
                         StateKeys.encodeTotalKey(

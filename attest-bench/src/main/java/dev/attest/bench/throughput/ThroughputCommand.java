@@ -67,18 +67,19 @@ public final class ThroughputCommand implements Callable<Integer> {
         boolean isSteady = scenario.mode() == ThroughputScenario.Mode.STEADY
                 || scenario.mode() == ThroughputScenario.Mode.HOT_MERCHANT;
         Input input = new Input(
-                testbed,
-                scenario.inputName(),
-                scenario.workload(),
-                scenario.partitionCount(),
-                testbedOptions.liveIdCount,
-                testbedOptions.importedIdCount).setOpeningTotals(scenario.mode() == ThroughputScenario.Mode.OPENING_TOTALS);
+                        testbed,
+                        scenario.inputName(),
+                        scenario.workload(),
+                        scenario.partitionCount(),
+                        testbedOptions.liveIdCount,
+                        testbedOptions.importedIdCount)
+                .setOpeningTotals(scenario.mode() == ThroughputScenario.Mode.OPENING_TOTALS);
         List<Deployment> deployments = new ArrayList<>();
         for (SystemUnderTest system : systems) {
             Deployment deployment = new Deployment(testbed, system, input);
             deployments.add(deployment);
             deployment.importIds(1, 0);
-deployment.importTotals();
+            deployment.importTotals();
         }
         for (Deployment deployment : deployments) {
             if (!deployment.isFilled()) {

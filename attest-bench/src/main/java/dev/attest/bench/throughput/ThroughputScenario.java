@@ -15,8 +15,8 @@ record ThroughputScenario(
         /** Drains a backlog while the state files are dropped from the page cache in a loop. */
         UNCACHED,
         /** Drains a backlog after the import of a total for every merchant. */
-OPENING_TOTALS,
-/** Follows input at a fixed low rate. */
+        OPENING_TOTALS,
+        /** Follows input at a fixed low rate. */
         STEADY,
         /** As {@link #STEADY}, while one more merchant sends at a high rate. */
         HOT_MERCHANT
@@ -24,7 +24,7 @@ OPENING_TOTALS,
 
     private static final Workload MAIN = Workload.DEFAULT;
     private static final Pattern PARTITIONS = Pattern.compile("([1-9][0-9]{0,4})-partitions");
-private static final Pattern TOTALS = Pattern.compile("([1-9][0-9]{0,2})m-totals");
+    private static final Pattern TOTALS = Pattern.compile("([1-9][0-9]{0,2})m-totals");
 
     /** Fixed rates come before backlogs on the same input, because they first have to drain what a backlog leaves. */
     static final List<ThroughputScenario> ALL = List.of(
@@ -50,10 +50,11 @@ private static final Pattern TOTALS = Pattern.compile("([1-9][0-9]{0,2})m-totals
             Workload uniform = MAIN.withMerchants(1_000_000 * Integer.parseInt(totals.group(1)), 0);
             return new ThroughputScenario(name, Mode.OPENING_TOTALS, 1, "totals" + totals.group(1), uniform, 16);
         }
-        return ALL.stream().filter(scenario -> scenario.name.equals(name))
+        return ALL.stream()
+                .filter(scenario -> scenario.name.equals(name))
                 .findFirst()
-                .orElseThrow(() ->
-                        new IllegalArgumentException("--scenarios has '" + name + "'; expected N-partitions, Nm-totals or any of "
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "--scenarios has '" + name + "'; expected N-partitions, Nm-totals or any of "
                                 + ALL.stream().map(ThroughputScenario::name).toList()));
     }
 

@@ -1,13 +1,13 @@
 package dev.attest.harness.check;
 
+import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import dev.attest.harness.load.OpeningTotal;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Checker} reads. By default: all partitions from offset 0, with a window of 7 days. */
 public final class CheckSettings {
@@ -18,7 +18,7 @@ public final class CheckSettings {
     IntPredicate partitionFilter = partition -> true;
     BiPredicate<String, String> isPreloaded = (merchantId, paymentId) -> false;
     Function<String, @Nullable OpeningTotal> openingTotals = merchantId -> null;
-Map<Integer, Long> firstOffsets = Map.of();
+    Map<Integer, Long> firstOffsets = Map.of();
     int readerCount = 1;
 
     public CheckSettings(String bootstrapServers, String inputTopic, String outputTopic) {

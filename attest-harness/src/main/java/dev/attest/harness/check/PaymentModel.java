@@ -1,12 +1,12 @@
 package dev.attest.harness.check;
 
+import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
 import java.util.Arrays;
-import dev.attest.harness.load.OpeningTotal;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** The payments contract for one partition, in memory. Shares no code with the processor. */
 public final class PaymentModel {
@@ -14,7 +14,7 @@ public final class PaymentModel {
 
     private final long windowSeconds;
     private final BiPredicate<String, String> isPreloaded;
-private final Function<String, @Nullable OpeningTotal> openingTotals;
+    private final Function<String, @Nullable OpeningTotal> openingTotals;
     /** From (merchant, payment ID) to the stamp in seconds plus 1. */
     private final FingerprintMap stamps = new FingerprintMap();
     /** From (merchant, currency) to the index in {@link #totals} of its total, which its count follows. */
@@ -29,10 +29,13 @@ private final Function<String, @Nullable OpeningTotal> openingTotals;
      * {@code isPreloaded} tells whether a (merchant, payment ID) pair was imported; such a pair never expires.
      * {@code openingTotals} returns the imported total of a merchant, or null.
      */
-    public PaymentModel(Duration window, BiPredicate<String, String> isPreloaded, Function<String, @Nullable OpeningTotal> openingTotals) {
+    public PaymentModel(
+            Duration window,
+            BiPredicate<String, String> isPreloaded,
+            Function<String, @Nullable OpeningTotal> openingTotals) {
         this.windowSeconds = window.toSeconds();
         this.isPreloaded = isPreloaded;
-this.openingTotals = openingTotals;
+        this.openingTotals = openingTotals;
     }
 
     /** Applies the partition's next committed input and returns the result that the contract requires. */
@@ -46,7 +49,7 @@ this.openingTotals = openingTotals;
         }
         int totalIndex = (int) totalIndexes.select(payment.merchantId(), payment.currency());
         totalIndex = totalIndex == 0 ? loadOpeningTotal(payment) : totalIndex;
-long newStamp = streamTimeMs / 1000 + 1;
+        long newStamp = streamTimeMs / 1000 + 1;
         long oldStamp = stamps.select(payment.merchantId(), payment.paymentId());
         boolean isDuplicate = (oldStamp != 0 && newStamp - oldStamp <= windowSeconds)
                 || isPreloaded.test(payment.merchantId(), payment.paymentId());

@@ -20,11 +20,11 @@ public final class PaymentSource {
         IS_DUPLICATE,
         ORIGINAL,
         IS_MALFORMED,
-OPENING_TOTAL
-}
+        OPENING_TOTAL
+    }
 
     private static final String MERCHANT_PREFIX = "merchant-";
-private static final int RECENT_EVENT_COUNT = 10_000;
+    private static final int RECENT_EVENT_COUNT = 10_000;
     private static final int STORM_PERIOD = 100_000;
     private static final int STORM_ORIGINAL_COUNT = 100;
     private static final List<String> CURRENCIES = List.of("EUR", "USD", "GBP", "jpy");

@@ -15,8 +15,10 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PaymentModelTest {
-    private final PaymentModel model =
-            new PaymentModel(Duration.ofSeconds(10), (merchant, id) -> id.equals("imported"), merchant -> new OpeningTotal(merchant, "CHF", 70, 2));
+    private final PaymentModel model = new PaymentModel(
+            Duration.ofSeconds(10),
+            (merchant, id) -> id.equals("imported"),
+            merchant -> new OpeningTotal(merchant, "CHF", 70, 2));
 
     @Test
     void expiresAnIdOneSecondAfterTheWindowAndDoesNotRenewIt() {

@@ -157,6 +157,11 @@ final class EntryLog {
                 keys.getHash(getKeyCode(entries, offset)), getShape(entries, offset), entries, offset + HEADER_BYTES);
     }
 
+    static PackedPair getPair(byte[] entries, int offset, KeyDictionary keys) {
+        int code = getKeyCode(entries, offset);
+        return new PackedPair(getShape(entries, offset), entries, offset + HEADER_BYTES, () -> keys.copyKey(code));
+    }
+
     boolean isSamePair(int offset, EntryLog other, int otherOffset) {
         int shape = getShape(offset);
         int code = getKeyCode(offset);

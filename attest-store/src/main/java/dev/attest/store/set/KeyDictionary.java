@@ -14,6 +14,9 @@ final class KeyDictionary {
     /** A third of a core's second-level cache. */
     private static final int MAX_SCANNED_BYTES = 384 << 10;
 
+    /** Random hashes reach this less than once in a billion probes. */
+    private static final int MAX_PROBE_LENGTH = 128;
+
     private static final int MIN_LOOKUPS_PER_SCAN = 256;
     private static final int KEYS_SCANNED_PER_LOOKUP = 4;
 
@@ -24,6 +27,7 @@ final class KeyDictionary {
     private int[] slots = new int[4];
 
     private int keyCount;
+    private boolean isSeeded;
     private final int expectedKeyCount;
     private int lookupsUntilScan = MIN_LOOKUPS_PER_SCAN;
 
@@ -64,6 +68,10 @@ final class KeyDictionary {
         return offsets[code + 1] - offsets[code];
     }
 
+    byte[] copyKey(int code) {
+        return Arrays.copyOfRange(keys.getArray(), offsets[code], offsets[code + 1]);
+    }
+
     long getHash(int code) {
         return hashes[code];
     }
@@ -79,12 +87,21 @@ final class KeyDictionary {
     /** Returns the code of the key, or {@link #ABSENT}. */
     int findCode(long keyHash, byte[] array, int offset, int length) {
         int mask = slots.length - 1;
-        for (int slot = (int) keyHash & mask; ; slot = (slot + 1) & mask) {
-            int code = slots[slot] - 1;
+        int firstSlot = (int) (isSeeded ? SeededHash.hashBytes(array, offset, length) : keyHash);
+        for (int distance = 0; distance < MAX_PROBE_LENGTH || isSeeded; distance++) {
+            int code = slots[(firstSlot + distance) & mask] - 1;
             if (code == ABSENT || (hashes[code] == keyHash && isKey(code, array, offset, length))) {
                 return code;
             }
         }
+        isSeeded = true;
+        rebuildSlots(slots.length);
+        return findCode(keyHash, array, offset, length);
+    }
+
+    /** Returns whether the slots are addressed by {@link SeededHash}. */
+    boolean isSeeded() {
+        return isSeeded;
     }
 
     /** Loads the first candidates of some keys into the CPU cache. Returns a sum, which the caller must store. */
@@ -190,7 +207,11 @@ final class KeyDictionary {
         int capacity = 2 * Integer.highestOneBit(Capacities.chooseCapacity(keyCount, expectedKeyCount));
         hashes = Arrays.copyOf(hashes, capacity);
         offsets = Arrays.copyOf(offsets, capacity + 1);
-        slots = new int[2 * capacity];
+        rebuildSlots(2 * capacity);
+    }
+
+    private void rebuildSlots(int slotCount) {
+        slots = new int[slotCount];
         for (int code = 0; code < keyCount; code++) {
             insertCode(code);
         }
@@ -198,7 +219,8 @@ final class KeyDictionary {
 
     private void insertCode(int code) {
         int mask = slots.length - 1;
-        int slot = (int) hashes[code] & mask;
+        long hash = isSeeded ? SeededHash.hashBytes(keys.getArray(), offsets[code], getLength(code)) : hashes[code];
+        int slot = (int) hash & mask;
         while (slots[slot] != 0) {
             slot = (slot + 1) & mask;
         }

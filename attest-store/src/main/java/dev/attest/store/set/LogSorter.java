@@ -3,6 +3,7 @@ package dev.attest.store.set;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /**
  * Orders an {@link EntryLog} by hash. It copies the entries into partitions by the highest bits of their hash, and sorts
@@ -132,6 +133,7 @@ final class LogSorter {
         } else {
             sortByInsertion();
         }
+        sortCollisions();
         int partitionShift = Integer.SIZE + PREFIX_BITS - partitionBits;
         if (order[0] >>> partitionShift != nextPartition - 1
                 || order[orderSize - 1] >>> partitionShift != nextPartition - 1) {
@@ -172,6 +174,27 @@ final class LogSorter {
                 order[position] = order[position - 1];
             }
             order[position] = value;
+        }
+    }
+
+    /** Orders the entries of each prefix by their pairs, for {@link CollisionSearch}. */
+    private void sortCollisions() {
+        for (int start = 0, end = 1; end <= orderSize; start = end++) {
+            while (end < orderSize && (order[end] ^ order[start]) >>> Integer.SIZE == 0) {
+                end++;
+            }
+            if (end - start > 1) {
+                sortByPair(start, end);
+            }
+        }
+    }
+
+    private void sortByPair(int start, int end) {
+        Long[] entries = new Long[end - start];
+        Arrays.setAll(entries, index -> order[start + index]);
+        Arrays.sort(entries, Comparator.comparing(entry -> EntryLog.getPair(array, entry.intValue(), log.getKeys())));
+        for (int index = start; index < end; index++) {
+            order[index] = entries[index - start];
         }
     }
 

@@ -16,6 +16,8 @@ final class Memtable {
     private static final int ABSENT = -1;
     private static final int GROUP_SIZE = 8;
     private static final int MAX_ENTRIES_PER_GROUP = 5;
+    /** Random hashes reach this less than once in a billion probes. */
+    private static final int MAX_PROBED_GROUP_COUNT = 32;
     /** The index, with room to grow. */
     private static final int INDEX_BYTES_PER_ENTRY = 12;
 
@@ -29,6 +31,9 @@ final class Memtable {
     private long[] tags = new long[0];
     private int[] addresses = new int[0];
     private int indexedLength;
+    private boolean isSeeded;
+    /** Whether a probe was too long, and the index has yet to switch to {@link SeededHash}. */
+    private boolean needsSeed;
 
     /** The highest address that has replaced an older entry of its pair in the index. */
     private int shadowingAddress = ABSENT;
@@ -82,8 +87,8 @@ final class Memtable {
         int address = getLength();
         openLayer.appendEntry(
                 hash, stamp, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
-        if (indexedLength == address && hasCapacity()) {
-            insertEntry(PairHasher.getPrefix(hash), address);
+        if (indexedLength == address && isIndexUsable()) {
+            insertEntry(getIndexedPrefix(pairs, index), address);
             indexedLength = getLength();
         }
     }
@@ -164,9 +169,18 @@ final class Memtable {
         }
     }
 
+    /** Returns whether the index is addressed by {@link SeededHash}. */
+    boolean isSeeded() {
+        return isSeeded;
+    }
+
+    private int getIndexedPrefix(PairBatch pairs, int index) {
+        return isSeeded ? pairs.getPair(index).computeSeededPrefix() : PairHasher.getPrefix(pairs.getHashes()[index]);
+    }
+
     private int findAddress(PairBatch pairs, int index) {
-        int prefix = PairHasher.getPrefix(pairs.getHashes()[index]);
-        for (int group = getHomeGroup(prefix); ; group = getNextGroup(group)) {
+        int prefix = getIndexedPrefix(pairs, index);
+        for (int group = getHomeGroup(prefix), groupCount = 1; ; group = getNextGroup(group, groupCount++)) {
             for (long matches = matchTags(group, getTag(prefix)); matches != 0; matches &= matches - 1) {
                 int address = addresses[getFirstSlot(group, matches)];
                 // Higher addresses are those of layers that have moved to the successor.
@@ -182,21 +196,23 @@ final class Memtable {
 
     /** Returns whether there is an entry. */
     private boolean updateIndex() {
-        if (indexedLength < getLength()) {
+        while (indexedLength < getLength() || needsSeed) {
             indexNewEntries();
         }
         return indexedLength > 0;
     }
 
     private void indexNewEntries() {
-        if (!hasCapacity()) {
+        if (!isIndexUsable()) {
+            isSeeded |= needsSeed;
+            needsSeed = false;
             int capacity = Capacities.chooseCapacity(getEntryCount(), expectedEntryCount + expectedEntryCount / 2);
             clearIndex();
             tags = new long[capacity / MAX_ENTRIES_PER_GROUP + 1];
             addresses = new int[tags.length * GROUP_SIZE];
         }
         int[] prefixes = new int[Math.min(CHUNK_SIZE, (getLength() - indexedLength) / EntryLog.HEADER_BYTES)];
-        while (indexedLength < getLength()) {
+        while (indexedLength < getLength() && !needsSeed) {
             indexChunk(prefixes);
         }
     }
@@ -208,7 +224,10 @@ final class Memtable {
         for (int offset = indexedLength - layerStart;
                 count < prefixes.length && offset < layer.getLength();
                 offset = layer.getNextOffset(offset)) {
-            prefixes[count++] = EntryLog.getPrefix(layer.getArray(), offset);
+            prefixes[count++] = isSeeded
+                    ? EntryLog.getPair(layer.getArray(), offset, layer.getKeys())
+                            .computeSeededPrefix()
+                    : EntryLog.getPrefix(layer.getArray(), offset);
         }
         long sum = 0;
         for (int index = 0; index < count; index++) {
@@ -232,7 +251,7 @@ final class Memtable {
 
     private void insertEntry(int prefix, int address) {
         long tag = getTag(prefix);
-        for (int group = getHomeGroup(prefix); ; group = getNextGroup(group)) {
+        for (int group = getHomeGroup(prefix), groupCount = 1; ; group = getNextGroup(group, groupCount++)) {
             for (long matches = matchTags(group, tag); matches != 0; matches &= matches - 1) {
                 if (mergeEntry(getFirstSlot(group, matches), address)) {
                     return;
@@ -291,8 +310,8 @@ final class Memtable {
         return getLayer(address).getStamp(getOffset(address));
     }
 
-    private boolean hasCapacity() {
-        return getEntryCount() <= MAX_ENTRIES_PER_GROUP * tags.length;
+    private boolean isIndexUsable() {
+        return !needsSeed && getEntryCount() <= MAX_ENTRIES_PER_GROUP * tags.length;
     }
 
     private static long computeUsedBytes(EntryLog layer) {
@@ -320,7 +339,10 @@ final class Memtable {
         return (int) (((prefix * 0x9E37_79B9L & 0xFFFF_FFFFL) * tags.length) >>> 32);
     }
 
-    private int getNextGroup(int group) {
+    private int getNextGroup(int group, int probedGroupCount) {
+        if (probedGroupCount == MAX_PROBED_GROUP_COUNT) {
+            needsSeed = !isSeeded;
+        }
         return group + 1 == tags.length ? 0 : group + 1;
     }
 }

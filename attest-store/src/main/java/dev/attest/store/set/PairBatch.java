@@ -78,6 +78,10 @@ final class PairBatch {
                 && Bytes.areEqual(Members.getLength(shape), packedMembers, offsets[index], array, offset);
     }
 
+    PackedPair getPair(int index) {
+        return new PackedPair(shapes[index], packedMembers, offsets[index], () -> keys[index]);
+    }
+
     byte[] getKey(int index) {
         return keys[index];
     }

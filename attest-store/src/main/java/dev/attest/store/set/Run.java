@@ -18,6 +18,7 @@ final class Run {
     private final RunLayout layout;
     private final EntryFormat format;
     private final Object filterLock = new Object();
+    private @Nullable CollisionSearch collisionSearch;
     private volatile @Nullable RunIndex index;
     private volatile @Nullable BloomFilter filter;
 
@@ -76,10 +77,18 @@ final class Run {
         }
         RunIndex blocks = loadIndex();
         int prefix = PairHasher.getPrefix(hash);
+        int lastBlock = blocks.findLastBlock(prefix);
+        if (lastBlock >= CollisionSearch.MIN_BLOCK_COUNT
+                && blocks.getFirstPrefix(lastBlock - CollisionSearch.MIN_BLOCK_COUNT) == prefix) {
+            return getCollisionSearch()
+                    .selectBlocks(prefix, pairs.getPair(pairIndex))
+                    .mapToLong(blockIndex -> searchBlock(blockIndex, block, pairs, pairIndex))
+                    .max()
+                    .orElseThrow();
+        }
         long stamp = SetState.NO_STAMP;
-        for (int blockIndex = blocks.findLastBlock(prefix); blockIndex >= 0; blockIndex--) {
-            file.readBlock(blockIndex, block);
-            stamp = Math.max(stamp, searchBlock(block, pairs, pairIndex));
+        for (int blockIndex = lastBlock; blockIndex >= 0; blockIndex--) {
+            stamp = Math.max(stamp, searchBlock(blockIndex, block, pairs, pairIndex));
             // Entries with one prefix can span several blocks.
             if (blocks.getFirstPrefix(blockIndex) != prefix) {
                 break;
@@ -103,7 +112,15 @@ final class Run {
         return current;
     }
 
-    private long searchBlock(byte[] block, PairBatch pairs, int pairIndex) {
+    private synchronized CollisionSearch getCollisionSearch() {
+        if (collisionSearch == null) {
+            collisionSearch = new CollisionSearch(this);
+        }
+        return collisionSearch;
+    }
+
+    private long searchBlock(int blockIndex, byte[] block, PairBatch pairs, int pairIndex) {
+        file.readBlock(blockIndex, block);
         byte[] key = pairs.getKey(pairIndex);
         int expectedShape = pairs.getShape(pairIndex);
         // Most entries differ in the first byte of the member.

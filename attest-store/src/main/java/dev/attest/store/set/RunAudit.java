@@ -1,7 +1,6 @@
 package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
-import java.util.Arrays;
 
 /** Checks that a run holds the entries that its digest names, and that a lookup can reach each of them. */
 final class RunAudit {
@@ -15,9 +14,8 @@ final class RunAudit {
         RunCursor entry = new RunCursor(run, hasher);
         KeyDictionary keys = entry.keys;
         for (int code = 0; code < keys.getKeyCount(); code += RunLayout.KEYS_PER_GROUP) {
-            int offset = keys.getOffset(code);
-            if (!index.isDictionaryKey(
-                    code, Arrays.copyOfRange(keys.getArray(), offset, offset + keys.getLength(code)))) {
+
+            if (!index.isDictionaryKey(code, keys.copyKey(code))) {
                 throw new CorruptionException("key " + code + " of " + name + " contradicts the index");
             }
         }

@@ -3,6 +3,7 @@ package dev.attest.store.set;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
+import java.util.Arrays;
 
 /**
  * Reads a run's entries in ascending order of their hash prefix. Every hash is computed from the bytes read, and the end is reached
@@ -62,6 +63,15 @@ final class RunCursor {
         entryCount++;
         digest += PairHasher.getDigestTerm(hash, stamp);
         return true;
+    }
+
+    /** The result is valid until the next {@link #advance}. */
+    PackedPair getPair() {
+        return new PackedPair(
+                shape,
+                array,
+                memberOffset,
+                () -> Arrays.copyOfRange(getKeyArray(), getKeyOffset(), getKeyOffset() + getKeyLength()));
     }
 
     byte[] getKeyArray() {

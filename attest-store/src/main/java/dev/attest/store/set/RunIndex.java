@@ -63,6 +63,10 @@ final class RunIndex {
 
     /** Can read the file, which is rare: only an entry with an equal member needs its key. */
     boolean isDictionaryKey(int keyCode, byte[] key) {
+        return Arrays.equals(readKey(keyCode), key);
+    }
+
+    byte[] readKey(int keyCode) {
         int start = groupOffsets[keyCode / RunLayout.KEYS_PER_GROUP];
         int end = groupOffsets[keyCode / RunLayout.KEYS_PER_GROUP + 1];
         if (start < 0 || start > end || end > layout.dictionaryBytes()) {
@@ -75,7 +79,7 @@ final class RunIndex {
         for (int skipCount = keyCode % RunLayout.KEYS_PER_GROUP; skipCount > 0; skipCount--) {
             input.skip(input.readVarInt());
         }
-        return Arrays.equals(input.readSizedBytes(), key);
+        return input.readSizedBytes();
     }
 
     private static int getResidentDictionaryBytes(RunLayout layout) {

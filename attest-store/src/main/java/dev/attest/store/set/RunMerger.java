@@ -80,7 +80,7 @@ final class RunMerger {
 
     private void mergeEntries() {
         for (int count = 0; count < ENTRIES_PER_CALL && tree[1] != EXHAUSTED; count++) {
-            int input = (int) tree[1];
+            int input = isMinimumTied() ? selectTiedInput() : (int) tree[1];
             writeEntry(input);
             long value = advanceInput(input);
             for (int node = inputs.length + input; node > 1; node >>= 1) {
@@ -91,6 +91,28 @@ final class RunMerger {
             }
             tree[1] = value;
         }
+    }
+
+    /** Returns whether several inputs are at the lowest prefix. */
+    private boolean isMinimumTied() {
+        long nextPrefixValue = (tree[1] | 0xFFFF_FFFFL) + 1;
+        long signs = 0;
+        for (int node = inputs.length + (int) tree[1]; node > 1; node >>= 1) {
+            signs |= tree[node ^ 1] - nextPrefixValue;
+        }
+        return signs < 0;
+    }
+
+    /** Returns the input with the lowest pair among those at the lowest prefix, for {@link CollisionSearch}. */
+    private int selectTiedInput() {
+        int selected = (int) tree[1];
+        for (int input = selected + 1; input < inputs.length; input++) {
+            if (tree[inputs.length + input] == (tree[1] >>> 32 << 32 | input)
+                    && inputs[input].getPair().compareTo(inputs[selected].getPair()) < 0) {
+                selected = input;
+            }
+        }
+        return selected;
     }
 
     private void writeEntry(int input) {

@@ -24,7 +24,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
-/** 
+/**
  * Builds one store of a task from sorted entries, as Kafka Streams leaves it after a full compaction. The scratch
  * directory must be new, and on the file system of the state directories. The caller deletes it.
  */
@@ -37,14 +37,15 @@ public final class StoreWriter implements AutoCloseable {
     private final EnvOptions environment = new EnvOptions();
     private final List<String> files = new ArrayList<>();
     private final String storeName;
-private final Path scratchDirectory;
+    private final Path scratchDirectory;
     private @Nullable SstFileWriter file;
 
     private StoreWriter(String storeName, Path scratchDirectory) throws IOException {
-this.storeName = storeName;
+        this.storeName = storeName;
         this.scratchDirectory = Files.createDirectories(scratchDirectory);
         options.setCreateIfMissing(true)
-                .setCompactionStyle(CompactionStyle.UNIVERSAL).setCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setTableFormatConfig(new BlockBasedTableConfig());
         tuning.setConfig(storeName, options, Map.of());
     }
@@ -99,8 +100,7 @@ this.storeName = storeName;
                     ByteBuffer.allocate(Long.BYTES).putLong(lastOffset).array());
             for (Path directory : applicationDirectories) {
                 Path stores = Files.createDirectories(directory.resolve("0_" + changelog.partition() + "/rocksdb"));
-                checkpoint.createCheckpoint(
-                        stores.resolve(storeName).toString());
+                checkpoint.createCheckpoint(stores.resolve(storeName).toString());
             }
         }
     }
