@@ -58,6 +58,7 @@ record StreamsTotalsImport(Testbed testbed, Job job, Workload workload, Path sta
                                 merchants.get(partition).build().mapToObj(source::getOpeningTotal)))
                         .toList(),
                 MAX_WRITER_COUNT);
+        Host.loadIntoPageCache(stateDirectory);
     }
 
     @SuppressWarnings(

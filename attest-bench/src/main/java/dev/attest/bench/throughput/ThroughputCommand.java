@@ -121,7 +121,8 @@ public final class ThroughputCommand implements Callable<Integer> {
     private void fillAndMeasureSize(Deployment deployment, ThroughputScenario scenario) throws IOException {
         try (ResultCheck check = deployment.startCheck()) {
             deployment.fillState(check, 1, 0);
-            if (deployment.getInput().getTopic().sumEndOffsets() == testbedOptions.liveIdCount) {
+            if (deployment.getInput().getTopic().sumEndOffsets() == testbedOptions.liveIdCount
+                    && scenario.mode() != ThroughputScenario.Mode.OPENING_TOTALS) {
                 double idCount = (double) check.checkAllInputs().acceptedCount() + deployment.getImportedIdCount();
                 String row = scenario.inputName() + " state";
                 String system = deployment.getSystem().name();
