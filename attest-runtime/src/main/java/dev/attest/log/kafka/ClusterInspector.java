@@ -143,6 +143,7 @@ final class ClusterInspector {
     private static NavigableMap<String, TopicState> createStates(
             MetadataResponse metadata, Map<String, Map<String, String>> settings) {
         Map<Integer, Node> brokers = metadata.brokersById();
+        Map<List<Integer>, List<Node>> brokersByIds = new HashMap<>();
         Function<List<Integer>, List<Node>> findBrokers = ids -> ids.stream()
                 .map(id -> brokers.containsKey(id) ? brokers.get(id) : new Node(id, "", -1))
                 .toList();
@@ -155,8 +156,8 @@ final class ClusterInspector {
                     partitions.add(new TopicPartitionInfo(
                             partition.partitionIndex(),
                             brokers.get(partition.leaderId()),
-                            findBrokers.apply(partition.replicaNodes()),
-                            findBrokers.apply(partition.isrNodes())));
+                            brokersByIds.computeIfAbsent(partition.replicaNodes(), findBrokers),
+                            /* isr= */ List.of()));
                 }
                 partitions.sort(Comparator.comparingInt(TopicPartitionInfo::partition));
                 TopicDescription description =

@@ -30,6 +30,7 @@ final class InternalTopics {
     private final Topics topics;
     private final int taskCount;
     private final TopicState template;
+    private final short replicationFactor;
 
     /** Takes replicas and durability from {@code template}, the first output topic. */
     InternalTopics(AttestConfig config, Topics topics, int taskCount, TopicState template) {
@@ -37,6 +38,8 @@ final class InternalTopics {
         this.topics = topics;
         this.taskCount = taskCount;
         this.template = template;
+        replicationFactor = (short)
+                (config.getReplicationFactor() > 0 ? config.getReplicationFactor() : template.getReplicationFactor());
     }
 
     List<NewTopic> listAll() {
@@ -67,7 +70,7 @@ final class InternalTopics {
     private NewTopic defineTaskTopic(String name, Map<String, String> settings) {
         boolean copiesReplicas = template.getPartitionCount() == taskCount
                 && template.description().partitions().stream()
-                        .allMatch(partition -> partition.replicas().size() == getReplicationFactor());
+                        .allMatch(partition -> partition.replicas().size() == replicationFactor);
         NewTopic topic = copiesReplicas
                 ? new NewTopic(
                         name,
@@ -77,7 +80,7 @@ final class InternalTopics {
                                         partition -> partition.replicas().stream()
                                                 .map(Node::id)
                                                 .toList())))
-                : new NewTopic(name, taskCount, getReplicationFactor());
+                : new NewTopic(name, taskCount, replicationFactor);
         Map<String, String> merged = createSettings(Map.of("segment.bytes", SEGMENT_BYTES));
         merged.putAll(UNLIMITED_RETENTION);
         merged.putAll(settings);
@@ -89,22 +92,17 @@ final class InternalTopics {
         merged.keySet().removeIf(key -> key.startsWith("remote.") || key.startsWith("local."));
         merged.putAll(Map.of("message.timestamp.type", "LogAppendTime", "segment.ms", "60000"));
         merged.putAll(settings);
-        return new NewTopic(partition.topic(), 1, getReplicationFactor()).configs(merged);
+        return new NewTopic(partition.topic(), 1, replicationFactor).configs(merged);
     }
 
     private Map<String, String> createSettings(Map<String, String> defaults) {
         Map<String, String> settings = new TreeMap<>(defaults);
-        settings.put("min.insync.replicas", String.valueOf(Math.min(2, getReplicationFactor())));
+        settings.put("min.insync.replicas", String.valueOf(Math.min(2, replicationFactor)));
         settings.put("unclean.leader.election.enable", "false");
         if (template.getNumber("flush.messages") == 1) {
             settings.put("flush.messages", "1");
         }
         config.getOverrides(KafkaScope.TOPIC).forEach((key, value) -> settings.put(key, value.toString()));
         return settings;
-    }
-
-    private short getReplicationFactor() {
-        return (short)
-                (config.getReplicationFactor() > 0 ? config.getReplicationFactor() : template.getReplicationFactor());
     }
 }

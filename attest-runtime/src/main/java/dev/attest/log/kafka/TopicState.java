@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.admin.TopicDescription;
 
-/** A topic's partitions and effective settings. */
+/** A topic's partitions, without their in-sync replicas, and its effective settings. */
 record TopicState(TopicDescription description, Map<String, String> settings) {
     String getName() {
         return description.name();
