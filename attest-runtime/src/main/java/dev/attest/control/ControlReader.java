@@ -100,8 +100,8 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
-    public @Nullable Logged<ControlRecord.Beacon> getBeacon() {
-        return visible.getBeacon();
+    public List<Logged<ControlRecord.Beacon>> getRecentBeacons() {
+        return visible.getRecentBeacons();
     }
 
     @Override

@@ -28,7 +28,7 @@ public sealed interface ControlRecord {
     /** A finding against the log. It stops every copy of the task until an operator writes its tombstone. */
     record Halt(int partition, String reason) implements ControlRecord {}
 
-    /** The coordinator's heartbeat; the latest one counts. The placement package defines {@code payload}. */
+    /** The coordinator's heartbeat. The placement package defines {@code payload}. */
     @SuppressWarnings("ArrayRecordComponent") // Beacons are never compared.
     record Beacon(byte[] payload) implements ControlRecord {}
 

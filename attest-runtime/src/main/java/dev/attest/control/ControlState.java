@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The live records of a prefix of the control topic. One thread applies records; any thread reads. */
 public final class ControlState implements ControlView {
+    private static final int RECENT_BEACON_COUNT = 8;
+
     private final Map<String, Logged<?>> recordsByKey = new HashMap<>();
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
     private volatile List<Identity> identities = List.of();
-    private volatile @Nullable Logged<Beacon> beacon;
+    private volatile List<Logged<Beacon>> beacons = List.of();
     private volatile @Nullable String readError;
     private volatile long position;
 
@@ -88,7 +90,10 @@ public final class ControlState implements ControlView {
             tasks.put(halt.partition(), new TaskControl(task.placement(), task.claims(), isLive ? halt : null));
             changedPartitions.add(halt.partition());
         } else if (record instanceof Beacon value) {
-            beacon = isLive ? new Logged<>(value, logged.offset()) : null;
+            List<Logged<Beacon>> recent =
+                    new ArrayList<>(beacons.subList(beacons.size() < RECENT_BEACON_COUNT ? 0 : 1, beacons.size()));
+            recent.add(new Logged<>(value, logged.offset()));
+            beacons = isLive ? List.copyOf(recent) : List.of();
         } else if (record instanceof Identity identity) {
             identities = Stream.concat(
                             identities.stream().filter(other -> !other.equals(identity)),
@@ -118,8 +123,8 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public @Nullable Logged<Beacon> getBeacon() {
-        return beacon;
+    public List<Logged<Beacon>> getRecentBeacons() {
+        return beacons;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.attest.control;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The control topic, as far as this process has read it. Thread-safe. */
 public interface ControlView {
@@ -11,8 +10,8 @@ public interface ControlView {
     /** Returns the same instance until a record changes the task. */
     TaskControl getTask(int partition);
 
-    @Nullable
-    Logged<ControlRecord.Beacon> getBeacon();
+    /** Returns the last few beacons, oldest first. */
+    List<Logged<ControlRecord.Beacon>> getRecentBeacons();
 
     List<ControlRecord.Identity> getIdentities();
 }

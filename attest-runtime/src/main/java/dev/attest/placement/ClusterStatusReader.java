@@ -1,8 +1,6 @@
 package dev.attest.placement;
 
-import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlState;
-import dev.attest.control.Logged;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
@@ -167,8 +165,10 @@ public final class ClusterStatusReader {
     }
 
     private @Nullable Leadership findLeadership() {
-        Logged<ControlRecord.Beacon> beacon = control.getBeacon();
-        return beacon == null ? null : Leadership.decode(beacon.value());
+        return control.getRecentBeacons().stream()
+                .map(beacon -> Leadership.decode(beacon.value()))
+                .reduce((current, next) -> next.supersedes(current) ? next : current)
+                .orElse(null);
     }
 
     private ClusterStatus createStatus(List<Integer> leaders) {

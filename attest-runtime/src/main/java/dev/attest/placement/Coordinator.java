@@ -160,10 +160,9 @@ final class Coordinator {
         // A worker that began to read heartbeats during an outage does not know of it, but hears of its stalls.
         boolean mayFollowOutage = detector.getLastOutageMs() > recentMs || detector.getObservedMs() < nowMs - recentMs;
         stalls.update(livePeers, hasBrokerFailed || mayFollowOutage, nowMs);
-        // A coordinator that was cut off resumes if its last beacon arrives late, and has not seen its own failure.
-        recovery.recordOutage(namedPeers.stream().anyMatch(peer -> peer.isDead) ? nowMs : detector.getLastOutageMs());
-        // If it had stopped reading heartbeats before that beacon arrived, its new detector knows of no outage either.
-        recovery.recordOutage(nowMs - detector.getObservedMs());
+        // Any outage before this worker began to read heartbeats is unknown.
+        recovery.recordOutage(
+                namedPeers.stream().anyMatch(peer -> peer.isDead) ? nowMs : nowMs - detector.getObservedMs());
         recovery.update(livePeers, nowMs);
         List<Member> members = createMembers(namedPeers, nowMs);
         ClusterState.Start start = StartDetector.detectStart(context, detector, namedPeers, livePeers, nowMs);

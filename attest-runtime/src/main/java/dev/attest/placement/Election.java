@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * <p>The coordinator is the author of the latest beacon. A worker that reads another's beacon stops writing its own, so
  * of several that start at once only the last remains. A worker takes over when everyone before it in the succession
  * is dead, or when beacons have stopped for long although heartbeats flow.
+ *
+ * <p>A takeover increments the term, and a beacon of an earlier term is ignored. So a coordinator that was cut off and
+ * replaced does not resume through a late beacon, with no knowledge of its own failure.
  */
 final class Election {
     private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
@@ -36,7 +39,7 @@ final class Election {
     private final long beaconIntervalMs;
     private final long beaconTimeoutMs;
     private final double jitterFraction;
-    private Leadership leadership = new Leadership(List.of(), 0, 0, 0);
+    private Leadership leadership = new Leadership(List.of(), 0, 0, 0, 0);
     private long beaconOffset = -1;
     private long beaconReadMs;
     private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(-1L);
@@ -53,27 +56,36 @@ final class Election {
         beaconReadMs = context.clock().getMonotonicMs();
     }
 
-    /** Reads the latest beacon, and returns whether it asks for this worker's details. */
-    boolean readBeacon(long nowMs) {
-        Logged<ControlRecord.Beacon> beacon = context.control().getBeacon();
-        if (beacon == null || beacon.offset() == beaconOffset) {
-            return false;
-        }
+    /** Reads the new beacons, and returns whether they ask for this worker's details. */
+    boolean readBeacons(long nowMs) {
         Leadership previous = leadership;
         boolean wasCoordinator = isCoordinator();
-        try {
-            leadership = Leadership.decode(beacon.value());
-        } catch (CorruptionException | UnsupportedFormatException e) {
-            LOGGER.warn("Cannot read the beacon at offset {}: {}", beacon.offset(), e.getMessage());
-            leadership = new Leadership(List.of(), 0, context.clock().getEpochMs(), 0);
+        boolean isFirstRead = beaconOffset < 0;
+        for (Logged<ControlRecord.Beacon> beacon : context.control().getRecentBeacons()) {
+            if (beacon.offset() <= beaconOffset) {
+                continue;
+            }
+            beaconOffset = beacon.offset();
+            Leadership next = decodeBeacon(beacon);
+            if (next.supersedes(leadership)) {
+                leadership = next;
+                long ageMs = isFirstRead ? context.clock().getEpochMs() - next.epochMs() : 0;
+                beaconReadMs = nowMs - Math.max(0, Math.min(ageMs, beaconTimeoutMs));
+            }
         }
-        long ageMs = beaconOffset >= 0 ? 0 : context.clock().getEpochMs() - leadership.epochMs();
-        beaconReadMs = nowMs - Math.max(0, Math.min(ageMs, beaconTimeoutMs));
-        beaconOffset = beacon.offset();
         if (wasCoordinator != isCoordinator()) {
             LOGGER.info("Worker {} is {} the coordinator", context.worker(), wasCoordinator ? "no longer" : "now");
         }
         return previous.reportRequestId() != leadership.reportRequestId();
+    }
+
+    private Leadership decodeBeacon(Logged<ControlRecord.Beacon> beacon) {
+        try {
+            return Leadership.decode(beacon.value());
+        } catch (CorruptionException | UnsupportedFormatException e) {
+            LOGGER.warn("Cannot read the beacon at offset {}: {}", beacon.offset(), e.getMessage());
+            return new Leadership(List.of(), 0, context.clock().getEpochMs(), leadership.term(), 0);
+        }
     }
 
     /** Returns whether this worker should read heartbeats. */
@@ -125,9 +137,10 @@ final class Election {
         boolean needsReports =
                 nowMs - requestSentMs >= beaconIntervalMs && livePeers.stream().anyMatch(peer -> peer.details == null);
         if (needsReports || nowMs - sentMs >= beaconIntervalMs || !succession.equals(leadership.succession())) {
-            long requestId = leadership.reportRequestId() + (needsReports ? 1 : 0);
+            int term = leadership.term() + (isCoordinator() ? 0 : 1);
+            int requestId = leadership.reportRequestId() + (needsReports ? 1 : 0);
             Leadership next =
-                    new Leadership(succession, livePeers.size(), context.clock().getEpochMs(), requestId);
+                    new Leadership(succession, livePeers.size(), context.clock().getEpochMs(), term, requestId);
             pendingAppend = context.ownership().writer().append(next.encode());
             sentMs = nowMs;
             requestSentMs = needsReports ? nowMs : requestSentMs;

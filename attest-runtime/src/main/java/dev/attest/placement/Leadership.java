@@ -10,20 +10,27 @@ import java.util.List;
 
 /**
  * The payload of a beacon: a format version and the components in declaration order, as {@link WireWriter} writes them.
+ * The last two are the upper and lower 32 bits of one integer, which a release without terms passes on.
  *
  * @param succession the coordinator, which wrote the beacon, and then its deputies
  * @param epochMs the coordinator's wall clock, from which a starting worker estimates the beacon's age
+ * @param term grows with each takeover
  * @param reportRequestId changes when every worker should send its details
  */
-record Leadership(List<WorkerId> succession, int workerCount, long epochMs, long reportRequestId) {
+record Leadership(List<WorkerId> succession, int workerCount, long epochMs, int term, int reportRequestId) {
     private static final int FORMAT_VERSION = 1;
+
+    /** Returns whether this beacon counts after {@code earlier}, which precedes it in the log. */
+    boolean supersedes(Leadership earlier) {
+        return term >= earlier.term;
+    }
 
     ControlRecord.Beacon encode() {
         WireWriter writer = new WireWriter(FORMAT_VERSION);
         return new ControlRecord.Beacon(writer.writeList(succession, writer::writeWorker)
                 .writeLong(workerCount)
                 .writeLong(epochMs)
-                .writeLong(reportRequestId)
+                .writeLong(((long) term << Integer.SIZE) | Integer.toUnsignedLong(reportRequestId))
                 .toByteArray());
     }
 
@@ -35,9 +42,11 @@ record Leadership(List<WorkerId> succession, int workerCount, long epochMs, long
      */
     static Leadership decode(ControlRecord.Beacon beacon) {
         WireReader reader = new WireReader("beacon", beacon.payload(), FORMAT_VERSION);
-        Leadership leadership = new Leadership(
-                reader.readList(reader::readWorker), reader.readCount(), reader.readLong(), reader.readLong());
+        List<WorkerId> succession = reader.readList(reader::readWorker);
+        int workerCount = reader.readCount();
+        long epochMs = reader.readLong();
+        long counters = reader.readLong();
         reader.checkEnd();
-        return leadership;
+        return new Leadership(succession, workerCount, epochMs, (int) (counters >> Integer.SIZE), (int) counters);
     }
 }

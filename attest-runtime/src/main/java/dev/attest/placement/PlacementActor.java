@@ -60,7 +60,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
     @Override
     public long step() {
         long nowMs = context.clock().getMonotonicMs();
-        if (election.readBeacon(nowMs)) {
+        if (election.readBeacons(nowMs)) {
             sender.requestDetails();
         }
         long delayMs = Long.MAX_VALUE;

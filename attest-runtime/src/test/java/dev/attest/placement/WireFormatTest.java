@@ -40,8 +40,17 @@ class WireFormatTest {
 
     @Test
     void beaconMatchesFormatVersion1() {
-        Leadership leadership = new Leadership(List.of(WORKER), 1, 2, 3);
+        Leadership leadership = new Leadership(List.of(WORKER), 1, 2, 0, 3);
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "020406");
+
+        assertThat(leadership.encode().payload()).isEqualTo(expected);
+        assertThat(Leadership.decode(new ControlRecord.Beacon(expected))).isEqualTo(leadership);
+    }
+
+    @Test
+    void beaconHoldsTermInUpperHalfOfLastInteger() {
+        Leadership leadership = new Leadership(List.of(WORKER), 1, 2, 1, 3);
+        byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "0204" + "8680808020");
 
         assertThat(leadership.encode().payload()).isEqualTo(expected);
         assertThat(Leadership.decode(new ControlRecord.Beacon(expected))).isEqualTo(leadership);

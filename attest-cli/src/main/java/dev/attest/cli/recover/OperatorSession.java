@@ -120,8 +120,8 @@ final class OperatorSession implements AutoCloseable {
         }
 
         @Override
-        public @Nullable Logged<ControlRecord.Beacon> getBeacon() {
-            return control.getBeacon();
+        public List<Logged<ControlRecord.Beacon>> getRecentBeacons() {
+            return control.getRecentBeacons();
         }
 
         @Override

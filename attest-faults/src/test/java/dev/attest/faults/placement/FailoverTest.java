@@ -2,6 +2,8 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +91,24 @@ class FailoverTest {
 
         assertThat(application.fenceCount).isZero();
         assertThat(application.listTasks(coordinator)).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void lateBeaconDoesNotReinstateFormerCoordinator(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+        ModelWorker former = application.listSuccession().get(0);
+        ControlRecord.Beacon lateBeacon = application.lastBeacon;
+        former.setPaused(true);
+        application.scheduler.runFor(5_000);
+        ModelWorker successor = application.listSuccession().get(0);
+        former.setPaused(false);
+
+        var unused = new ControlWriter(application.cluster.connect(), ModelApplication.TOPICS.getControl())
+                .append(lateBeacon);
+        application.scheduler.runFor(5_000);
+
+        assertThat(application.listSuccession().get(0)).isSameAs(successor).isNotSameAs(former);
     }
 
     @ParameterizedTest

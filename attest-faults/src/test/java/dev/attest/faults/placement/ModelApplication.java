@@ -37,6 +37,7 @@ final class ModelApplication {
     final Set<Integer> startedPartitions = new HashSet<>();
     final Set<WorkerId> beaconAuthors = new HashSet<>();
     final Placement[] placements;
+    ControlRecord.Beacon lastBeacon;
     int ownerChangeCount;
     int placementCount;
     int fenceCount;
@@ -96,6 +97,7 @@ final class ModelApplication {
 
             placements[placement.partition()] = placement;
         } else if (record instanceof ControlRecord.Beacon beacon) {
+            lastBeacon = beacon;
             WireReader reader = new WireReader("beacon", beacon.payload(), 1);
             succession = reader.readList(reader::readWorker);
             beaconAuthors.add(succession.get(0));
