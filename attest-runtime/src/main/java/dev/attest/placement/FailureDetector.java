@@ -2,6 +2,8 @@ package dev.attest.placement;
 
 import dev.attest.control.WorkerId;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,6 +66,13 @@ final class FailureDetector {
         return peer != null && !peer.isDead && !peer.isLeaving() && nowMs - peer.revivalMs >= timeoutMs;
     }
 
+    /** Returns whether the last report of {@code id} shows that it runs the task. */
+    boolean isRunning(WorkerId id, int partition) {
+        Peer peer = peers.get(id);
+        CopyReport copy = peer == null ? null : peer.copies.get(partition);
+        return copy != null && copy.phase() == PhaseName.RUNNING;
+    }
+
     /** Returns the workers that have sent a heartbeat and are not dead. */
     List<Peer> listLivePeers() {
         return peers.values().stream()
@@ -97,6 +106,7 @@ final class FailureDetector {
             peer.leavingSinceMs = nowMs;
         }
         peer.heartbeat = heartbeat;
+        peer.heartbeatsSinceRevival++;
         restartTimeout(peer, nowMs);
         Heartbeat.Details details = heartbeat.details();
         if (details != null) {
@@ -127,12 +137,13 @@ final class FailureDetector {
         }
     }
 
-    /** A single delayed heartbeat does not divide a silence into two. */
+    /** A few delayed heartbeats do not divide a silence into two. */
     private void countRevival(Peer peer, long nowMs) {
-        if (peer.deathMs - peer.revivalMs > timeoutMs + intervalMs) {
+        if (peer.revivalCount == 0 || peer.heartbeatsSinceRevival > timeoutMs / intervalMs) {
             peer.revivalCount = nowMs - peer.revivalMs < REVIVAL_RETENTION_MS ? peer.revivalCount + 1 : 1;
         }
         peer.revivalMs = nowMs;
+        peer.heartbeatsSinceRevival = 0;
     }
 
     private void restartTimeout(Peer peer, long nowMs) {

@@ -16,9 +16,6 @@ final class FormerOwners {
     /** A worker that has been away for this long no longer precedes one that loses the task later. */
     private static final long PRECEDENCE_MS = 600_000;
 
-    /** A task that moves again this soon after its return was taken by a faster copy, not by balancing. */
-    private static final long RETURN_PRECEDENCE_MS = 30_000;
-
     private record Loss(UUID directoryId, long expiryMs) {}
 
     private final PlacementContext context;
@@ -44,22 +41,24 @@ final class FormerOwners {
             WorkerId owner = placement == null ? null : placement.value().owner();
             WorkerId previous = owners[partition];
             if (owner != null && previous != null && !owner.equals(previous)) {
-                losses[partition] = computeLoss(losses[partition], previous, owner, nowMs);
+                losses[partition] = computeLoss(losses[partition], previous, nowMs);
+            }
+            // Until it runs, a faster copy can take the task again. Afterwards only balancing does, which must not be
+            // undone.
+            if (owner != null
+                    && owner.directoryId().equals(findDirectoryId(partition))
+                    && detector.isRunning(owner, partition)) {
+                losses[partition] = null;
             }
             owners[partition] = owner == null ? previous : owner;
         }
     }
 
-    private @Nullable Loss computeLoss(@Nullable Loss earlier, WorkerId previous, WorkerId owner, long nowMs) {
-        Loss loss = earlier != null && nowMs < earlier.expiryMs() ? earlier : null;
-        boolean wasCutOff = previous.equals(context.worker())
-                && nowMs - detector.getLastOutageMs() < context.settings().progressTimeoutMs();
-        if (loss == null && (wasCutOff || !detector.isActive(previous, nowMs))) {
-            loss = new Loss(previous.directoryId(), nowMs + PRECEDENCE_MS);
+    private @Nullable Loss computeLoss(@Nullable Loss earlier, WorkerId previous, long nowMs) {
+        if (earlier != null && nowMs < earlier.expiryMs()) {
+            return earlier;
         }
-        return loss != null && loss.directoryId().equals(owner.directoryId())
-                ? new Loss(loss.directoryId(), Math.min(loss.expiryMs(), nowMs + RETURN_PRECEDENCE_MS))
-                : loss;
+        return detector.isActive(previous, nowMs) ? null : new Loss(previous.directoryId(), nowMs + PRECEDENCE_MS);
     }
 
     @Nullable

@@ -38,6 +38,7 @@ final class Peer {
     int revivalCount;
 
     long revivalMs = Long.MIN_VALUE / 2;
+    long heartbeatsSinceRevival;
 
     /** When its first heartbeat in the state LEAVING was read. */
     long leavingSinceMs = Long.MIN_VALUE / 2;

@@ -24,6 +24,10 @@ public record CopyReport(
     /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
     public static final long MAX_CAUGHT_UP_LAG = 200;
 
+    public boolean isCaughtUpStandby() {
+        return phase == PhaseName.STANDBY && changelogLag <= MAX_CAUGHT_UP_LAG;
+    }
+
     public boolean isRebuilding() {
         return verdict != null && verdict.kind() == Verdict.Kind.REBUILD;
     }

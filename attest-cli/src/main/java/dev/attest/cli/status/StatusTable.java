@@ -1,8 +1,6 @@
 package dev.attest.cli.status;
 
 import dev.attest.cli.TextTable;
-import dev.attest.task.CopyReport;
-import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import java.time.Duration;
 import java.util.List;
@@ -51,14 +49,9 @@ final class StatusTable {
     private static String formatLaggingStandbys(StatusView status) {
         long count = status.tasks().stream()
                 .flatMap(task -> task.standbys().stream())
-                .filter(standby -> !isCaughtUp(standby))
+                .filter(standby -> !standby.isCaughtUp())
                 .count();
         return count == 0 ? "" : ", " + count + " standby(s) not caught up";
-    }
-
-    private static boolean isCaughtUp(TaskRow.Standby standby) {
-        return standby.phase().equals(PhaseName.STANDBY.name())
-                && standby.changelogLag() <= CopyReport.MAX_CAUGHT_UP_LAG;
     }
 
     private static String formatTasks(List<TaskRow> tasks) {
@@ -78,7 +71,7 @@ final class StatusTable {
     }
 
     private static String formatStandby(TaskRow.Standby standby) {
-        if (isCaughtUp(standby)) {
+        if (standby.isCaughtUp()) {
             return standby.worker();
         }
         return standby.worker() + " (" + standby.phase()

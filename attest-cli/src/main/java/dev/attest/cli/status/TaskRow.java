@@ -25,7 +25,7 @@ public record TaskRow(
         long diskBytes,
         List<Standby> standbys) {
     /** A copy that follows the changelog. {@code changelogLag} is -1 if unknown. */
-    public record Standby(String worker, String phase, long changelogLag) {}
+    public record Standby(String worker, String phase, long changelogLag, boolean isCaughtUp) {}
 
     /** {@code changelogStart} gives the log start offset of the task's changelog, and is called only if needed. */
     static TaskRow createRow(ClusterStatus.Task task, LongSupplier changelogStart) {
@@ -49,7 +49,10 @@ public record TaskRow(
                         .map(copy -> new Standby(
                                 getWorkerName(copy),
                                 getPhase(copy),
-                                copy.report() == null ? -1 : copy.report().changelogLag()))
+                                copy.report() == null ? -1 : copy.report().changelogLag(),
+                                copy.worker() != null
+                                        && copy.report() != null
+                                        && copy.report().isCaughtUpStandby()))
                         .toList());
     }
 

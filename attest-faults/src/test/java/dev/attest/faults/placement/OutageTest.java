@@ -38,7 +38,8 @@ class OutageTest {
         return application;
     }
 
-    private void injectOutage(ModelApplication application, int victimCount, int outageMs) {
+    /** Returns the number of tasks that have no copy on the surviving workers, if there are any. */
+    private int injectOutage(ModelApplication application, int victimCount, int outageMs) {
         application.resetCounters();
         List<ModelWorker> workers = new ArrayList<>(application.listLiveWorkers());
         Collections.shuffle(workers, random);
@@ -49,6 +50,12 @@ class OutageTest {
                     outageMs + (i == 1 ? 4_000 : random.nextInt(500)),
                     () -> application.startSuccessor(victim).rebuildMs = victim.rebuildMs);
         }
+        List<ModelWorker> survivors = application.listLiveWorkers();
+        return survivors.isEmpty()
+                ? 0
+                : (int) IntStream.range(0, application.taskCount)
+                        .filter(partition -> survivors.stream().noneMatch(worker -> worker.disk.containsKey(partition)))
+                        .count();
     }
 
     private static double computeLoad(ModelApplication application, ModelWorker worker) {
@@ -63,7 +70,7 @@ class OutageTest {
     void returnsToBalanceWithoutNewCopies(int workerCount, int victimCount, int outageMs) {
         ModelApplication application = startApplication(workerCount);
 
-        injectOutage(application, victimCount, outageMs);
+        int uncopiedCount = injectOutage(application, victimCount, outageMs);
         application.scheduler.runFor(outageMs + 20_000);
 
         double meanLoad = Arrays.stream(application.rates).sum() / workerCount;
@@ -74,7 +81,10 @@ class OutageTest {
         System.out.printf(
                 "%d of %d workers down for %d ms: %d owner changes, %d new copies%n",
                 victimCount, workerCount, outageMs, application.ownerChangeCount, application.restoreCount);
-        assertThat(application.restoreCount).as("new copies").isLessThanOrEqualTo(2);
+        assertThat(application.ownerRebuildCount).as("rebuilds by owners").isLessThanOrEqualTo(uncopiedCount);
+        assertThat(application.restoreCount - application.ownerRebuildCount)
+                .as("optional new copies")
+                .isLessThanOrEqualTo(2);
         assertThat(application.hasAllStandbys()).isTrue();
         application.resetCounters();
         application.scheduler.runFor(30_000);

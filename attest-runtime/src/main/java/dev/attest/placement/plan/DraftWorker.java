@@ -69,13 +69,12 @@ final class DraftWorker {
 
     boolean isCaughtUp(DraftTask task) {
         CopyReport copy = getCopy(task);
-        return copy != null
-                && switch (copy.phase()) {
-                    // A worker that was cut off reports these until it learns of the fence.
-                    case RUNNING, SUSPENDED -> this == task.owner || hasClaim(task);
-                    case STANDBY -> copy.changelogLag() <= CopyReport.MAX_CAUGHT_UP_LAG;
-                    case RESTORING, ACQUIRING, HALTED, CLOSED -> false;
-                };
+        if (copy == null) {
+            return false;
+        }
+        // A worker that was cut off reports these phases until it learns of the fence.
+        boolean isActive = copy.phase() == PhaseName.RUNNING || copy.phase() == PhaseName.SUSPENDED;
+        return isActive ? this == task.owner || hasClaim(task) : copy.isCaughtUpStandby();
     }
 
     private boolean hasClaim(DraftTask task) {

@@ -49,12 +49,21 @@ final class StandbyRanking {
 
     /** Returns the sum of the worker's drawbacks. Each outweighs all smaller ones. */
     int computePenalty(DraftWorker worker) {
+        return sumDrawbacks(worker, 0);
+    }
+
+    /** Returns the penalty that justifies a new copy. An excess of one, which any swap of roles can cause, does not. */
+    int computeRelocationPenalty(DraftWorker standby) {
+        return sumDrawbacks(standby, 1);
+    }
+
+    private int sumDrawbacks(DraftWorker worker, int toleratedExcess) {
         int otherCount = worker.standbyCount - (task.standbys.contains(worker) ? 1 : 0);
         double maxCount = MAX_SHARE * draft.getStandbyShare(worker);
         return (worker.isRebuildStalled(task) ? REBUILD_STALLED : 0)
                 + (draft.hasZones() && worker.sharesZone(owner) ? SAME_ZONE : 0)
-                + (otherCount > maxCount ? OVERFULL : 0)
-                + (inheritedCounts.getOrDefault(worker, 0) >= maxInheritedCount ? CONCENTRATED : 0)
+                + (otherCount > maxCount + toleratedExcess ? OVERFULL : 0)
+                + (inheritedCounts.getOrDefault(worker, 0) >= maxInheritedCount + toleratedExcess ? CONCENTRATED : 0)
                 + (worker.countTasks(task.group) == 0 ? FURTHER_BROKER : 0);
     }
 

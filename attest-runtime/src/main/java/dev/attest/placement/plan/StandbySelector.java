@@ -3,6 +3,7 @@ package dev.attest.placement.plan;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class StandbySelector {
     /** A standby moves only to a worker that then has less than this fraction of the present worker's standbys. */
     private static final double RELOCATION_THRESHOLD = 0.75;
+
+    /** A standby is copied to a worker for its broker only if that broker leads this fraction of the worker's tasks. */
+    private static final double MIN_SERVED_FRACTION = 0.25;
 
     private final Draft draft;
     private final List<DraftWorker> workers;
@@ -46,7 +50,6 @@ final class StandbySelector {
                 DraftWorker formerOwner = draft.findFormerOwner(task);
                 removable.sort(Comparator.<DraftWorker, Boolean>comparing(worker -> !worker.canRun(task))
                         .thenComparing(worker -> !worker.isCaughtUp(task))
-                        .thenComparing(worker -> worker.getOffset(task) != 0)
                         .thenComparingLong(worker -> worker.isCaughtUp(task) ? 0 : -worker.getOffset(task))
                         .thenComparing(worker -> worker != formerOwner)
                         .thenComparingInt(ranking::computePenalty)
@@ -72,23 +75,27 @@ final class StandbySelector {
             if (owner == null || !task.isMovable()) {
                 continue;
             }
-            task.holders.stream()
-                    .filter(holder -> !task.isPlacedOn(holder)
-                            && holder.canRun(task)
-                            && holder.getOffset(task) >= 0
-                            && !holder.isRebuildStalled(task)
-                            && !(draft.hasZones() && holder.sharesZone(owner)))
+            listRetainingWorkers(task).stream()
+                    .filter(holder -> !(draft.hasZones() && holder.sharesZone(owner)))
                     .max(Comparator.comparingLong(holder -> holder.getOffset(task)))
                     .ifPresent(holder -> reuseCopy(task, holder));
         }
     }
 
+    private static List<DraftWorker> listRetainingWorkers(DraftTask task) {
+        return task.holders.stream()
+                .filter(holder -> !task.isPlacedOn(holder)
+                        && holder.canRun(task)
+                        && holder.getOffset(task) >= 0
+                        && !holder.isRebuildStalled(task))
+                .toList();
+    }
+
     private void reuseCopy(DraftTask task, DraftWorker holder) {
-        // A copy reports offset 0 only until it is opened, so each is tried once.
         long offset = holder.getOffset(task);
         task.standbys.stream()
                 .filter(standby -> standby.isBuildingStandby(task)
-                        && (offset == 0 || offset - standby.getOffset(task) > CopyReport.MAX_CAUGHT_UP_LAG))
+                        && offset - standby.getOffset(task) > CopyReport.MAX_CAUGHT_UP_LAG)
                 .findFirst()
                 .ifPresent(task::removeStandby);
         if (task.standbys.size() < draft.state.standbyCount()) {
@@ -109,7 +116,8 @@ final class StandbySelector {
                     && owner.getStatus().acceptsTasks()
                     && owner.hasPhase(task, PhaseName.RUNNING)
                     && visitCount < Draft.MAX_VISIT_COUNT) {
-                DraftWorker best = selectStandby(task, new StandbyRanking(draft, task, owner), true);
+                DraftWorker best = selectStandby(
+                        new StandbyRanking(draft, task, owner), task.group.taskCountsByWorker.keySet(), true);
                 if (best != null && best.hasRestoreBudget()) {
                     task.addStandby(best);
                 }
@@ -121,6 +129,13 @@ final class StandbySelector {
     void relocateStandbys() {
         // Standbys that are being replaced still count, which would overstate the imbalance.
         if (workers.isEmpty() || draft.tasks.stream().anyMatch(task -> task.target != null)) {
+            return;
+        }
+        boolean hasReusedCopy = false;
+        for (DraftTask task : draft.listRotatedTasks()) {
+            hasReusedCopy |= relocateToRetainedCopy(task);
+        }
+        if (hasReusedCopy) {
             return;
         }
         double lowestUtilization = workers.stream()
@@ -136,32 +151,67 @@ final class StandbySelector {
         }
     }
 
+    /** Undoes the displacement of a standby in an outage, which would otherwise make unrelated standbys move. */
+    private boolean relocateToRetainedCopy(DraftTask task) {
+        DraftWorker owner = task.owner;
+        List<DraftWorker> holders = listRetainingWorkers(task);
+        if (owner == null || !task.isMovable() || holders.isEmpty() || visitCount >= Draft.MAX_VISIT_COUNT / 2) {
+            return false;
+        }
+        visitCount += owner.tasks.size();
+        StandbyRanking ranking = new StandbyRanking(draft, task, owner);
+        DraftWorker best = ranking.findBest(holders);
+        if (best == null || !best.hasRestoreBudget()) {
+            return false;
+        }
+        for (DraftWorker standby : task.standbys) {
+            int gain = ranking.computePenalty(standby) - ranking.computePenalty(best);
+            if (gain > 0 || (gain == 0 && best.getStandbyUtilization(1) < standby.getStandbyUtilization(0))) {
+                startRelocation(task, standby, best);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void startRelocation(DraftTask task, DraftWorker standby, DraftWorker target) {
+        task.startMove(target, standby);
+        standby.standbyCount--;
+    }
+
     private void relocateStandby(DraftTask task, StandbyRanking ranking, double lowestUtilization) {
         for (DraftWorker standby : task.standbys) {
-            int penalty = ranking.computePenalty(standby);
+            int penalty = ranking.computeRelocationPenalty(standby);
             double maxUtilization = RELOCATION_THRESHOLD * standby.getStandbyUtilization(0);
             boolean isUneven = lowestUtilization < maxUtilization;
             if (penalty == 0 && !isUneven) {
                 continue;
             }
-            DraftWorker best =
-                    selectStandby(task, ranking, penalty > StandbyRanking.FURTHER_BROKER || (penalty > 0 && isUneven));
+            // After each balancing move, the other standbys of the task's broker would otherwise follow it.
+            List<DraftWorker> servers = task.group.taskCountsByWorker.keySet().stream()
+                    .filter(worker -> worker.countTasks(task.group) >= MIN_SERVED_FRACTION * worker.tasks.size())
+                    .toList();
+            DraftWorker best = selectStandby(
+                    ranking, servers, penalty > StandbyRanking.FURTHER_BROKER || (penalty > 0 && isUneven));
             if (best == null || !best.hasRestoreBudget()) {
                 continue;
             }
-            int gain = penalty - ranking.computePenalty(best);
-            if (gain > 0 || (gain == 0 && best.getStandbyUtilization(1) < maxUtilization)) {
-                task.startMove(best, standby);
-                standby.standbyCount--;
+            int bestPenalty =
+                    ranking.computePenalty(best) | (servers.contains(best) ? 0 : StandbyRanking.FURTHER_BROKER);
+            if (bestPenalty < penalty
+                    || (bestPenalty <= ranking.computePenalty(standby)
+                            && best.getStandbyUtilization(1) < maxUtilization)) {
+                startRelocation(task, standby, best);
                 return;
             }
         }
     }
 
-    /** Searches the few workers that serve the task's broker first. */
-    private @Nullable DraftWorker selectStandby(DraftTask task, StandbyRanking ranking, boolean allowsFurtherBroker) {
-        visitCount += task.group.taskCountsByWorker.size();
-        DraftWorker best = ranking.findBest(task.group.taskCountsByWorker.keySet());
+    /** Searches {@code servers}, the few workers that serve the task's broker, first. */
+    private @Nullable DraftWorker selectStandby(
+            StandbyRanking ranking, Collection<DraftWorker> servers, boolean allowsFurtherBroker) {
+        visitCount += servers.size();
+        DraftWorker best = ranking.findBest(servers);
         if (!allowsFurtherBroker || (best != null && ranking.computePenalty(best) == 0)) {
             return best;
         }

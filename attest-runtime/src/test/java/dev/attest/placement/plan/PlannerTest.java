@@ -183,13 +183,18 @@ class PlannerTest {
 
     /** A restarted worker reports offset 0 for a copy until it has opened the files. */
     @Test
-    void replacesRebuildingStandbyByUnopenedCopyOfRestartedWorker() {
+    void replacesRebuildingStandbyOnceRestartedWorkerHasOpenedItsCopy() {
         ModelCluster cluster = startCluster(1, 2, 1, 1);
         Worker rebuilder = cluster.workers.get(cluster.placements[0].standbys().get(0));
         Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
         rebuilder.copies.put(0, new CopyReport(0, PhaseName.RESTORING, 1_000, 99_000, 0, rebuild, false, 0, 0));
         Worker holder = cluster.addWorkers(1).get(0);
         holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 0));
+        assertThat(cluster.applyPlan().placements())
+                .as("the files can be older than the rebuild")
+                .isEmpty();
+
+        holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 90_000));
 
         cluster.applyPlan();
 
