@@ -176,11 +176,6 @@ class FollowerTest {
         }
 
         @Override
-        public long computeRebuildSliceBytes(long lagBytes) {
-            return Long.MAX_VALUE;
-        }
-
-        @Override
         public long getNowMs() {
             return scheduler.getMonotonicMs();
         }

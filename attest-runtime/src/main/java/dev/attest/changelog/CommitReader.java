@@ -18,7 +18,6 @@ public final class CommitReader implements AutoCloseable {
     private final CommitRecordDecoder decoder = new CommitRecordDecoder();
     private Cursor.@Nullable Batch batch;
     private int nextIndex;
-    private final long startOffset;
     private long position;
     private long readBytes;
     private @Nullable Barrier barrier;
@@ -27,7 +26,6 @@ public final class CommitReader implements AutoCloseable {
 
     public CommitReader(Changelog changelog, long startOffset) {
         partition = changelog.partition();
-        this.startOffset = startOffset;
         position = startOffset;
         cursor = changelog
                 .reader()
@@ -61,11 +59,6 @@ public final class CommitReader implements AutoCloseable {
     public long getLag() {
         long endOffset = cursor.getEndOffset();
         return endOffset < 0 ? -1 : Math.max(0, endOffset - position);
-    }
-
-    /** Converts the lag at the mean size of the offsets read so far. Returns 0 if either is unknown. */
-    public long estimateLagBytes() {
-        return (long) ((double) readBytes / Math.max(1, position - startOffset) * Math.max(0, getLag()));
     }
 
     public long getReadBytes() {

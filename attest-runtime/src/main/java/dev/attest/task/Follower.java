@@ -107,15 +107,8 @@ final class Follower implements AutoCloseable {
     }
 
     private void applyCommits(CommitReader source, TaskStore store) {
-        long startBytes = source.getReadBytes();
-        long sliceBytes =
-                rebuildEnd == null ? Long.MAX_VALUE : host.computeRebuildSliceBytes(source.estimateLagBytes());
         while (host.hasRestoreBudget() && Backpressure.admitWrite(store, host)) {
             long previousBytes = source.getReadBytes();
-            if (previousBytes - startBytes >= sliceBytes) {
-                host.scheduleStep(0);
-                return;
-            }
             CommittedRecord commit = source.poll();
             host.chargeRestoreBudget(source.getReadBytes() - previousBytes);
             if (commit == null) {

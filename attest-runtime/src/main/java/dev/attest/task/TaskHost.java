@@ -23,9 +23,6 @@ public interface TaskHost extends Scheduling {
 
     void chargeRestoreBudget(long byteCount);
 
-    /** Returns what a rebuild with about {@code lagBytes} ahead of it may apply in this step, within the budget. */
-    long computeRebuildSliceBytes(long lagBytes);
-
     /**
      * Notes that a task has processed a slice of input and has {@code inputLag} left, and schedules the next step.
      * Returns the number of further slices that it may process in this one.

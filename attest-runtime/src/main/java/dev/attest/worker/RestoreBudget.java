@@ -11,11 +11,6 @@ final class RestoreBudget {
     /** Without a running task to delay, longer slices keep a task's keys in the CPU cache (journal/rebuild.md). */
     private static final long UNSHARED_BYTES_PER_STEP = 4 << 20;
 
-    /** Less than a cursor usually has queued, so that the slices and not the fetches divide the thread. */
-    private static final long MAX_REBUILD_SLICE_BYTES = 768 << 10;
-
-    private static final double MIN_REBUILD_SHARE = 0.25;
-
     private static final long STANDBY_MS_PER_STEP = 2;
     private static final long UNSHARED_STANDBY_MS_PER_STEP = 30;
 
@@ -29,14 +24,8 @@ final class RestoreBudget {
     private boolean isOwner;
     private boolean hasApplied;
     private long taskStartMs;
-    private boolean isShared;
-    private long maxLagBytes;
-    private long previousMaxLagBytes;
 
     void startStep(boolean hasRunningTask, long nowMs) {
-        isShared = hasRunningTask;
-        previousMaxLagBytes = maxLagBytes;
-        maxLagBytes = 0;
         remainingBytes = hasRunningTask ? BYTES_PER_STEP : UNSHARED_BYTES_PER_STEP;
         if (hasOwnerWorked && nowMs < standbyResumeMs) {
             remainingStandbyMs = 0;
@@ -55,19 +44,6 @@ final class RestoreBudget {
 
     boolean isAvailable(long nowMs) {
         return remainingBytes > 0 && (isOwner || nowMs - taskStartMs < remainingStandbyMs);
-    }
-
-    /**
-     * Makes the rebuilds of owners end together. The first running task costs a new JVM about half of a core, which
-     * delays the others by more than that task gains (journal/rebuild.md).
-     */
-    long computeRebuildSliceBytes(long lagBytes) {
-        if (!isOwner || isShared) {
-            return Long.MAX_VALUE;
-        }
-        maxLagBytes = Math.max(maxLagBytes, lagBytes);
-        double share = lagBytes >= previousMaxLagBytes ? 1 : (double) lagBytes / previousMaxLagBytes;
-        return (long) (MAX_REBUILD_SLICE_BYTES * Math.max(MIN_REBUILD_SHARE, share * share));
     }
 
     void charge(long byteCount) {

@@ -216,11 +216,6 @@ final class TaskLoop extends Loop implements TaskHost {
     }
 
     @Override
-    public long computeRebuildSliceBytes(long lagBytes) {
-        return restoreBudget.computeRebuildSliceBytes(lagBytes);
-    }
-
-    @Override
     public boolean mayProcess(int partition) {
         if (committer.isFull()) {
             return false;

@@ -34,34 +34,6 @@ class RestoreBudgetTest {
     }
 
     @Test
-    void rebuildsOfSimilarSizeEndTogetherAndAMuchSmallerOneEndsFirst() {
-        long[] lagBytes = {1_000 << 20, 500 << 20, 25 << 20};
-        int[] stepCounts = new int[lagBytes.length];
-        while (lagBytes[0] > 0) {
-            budget.startStep(false, nowMs);
-            for (int index = 0; index < lagBytes.length && lagBytes[index] > 0; index++) {
-                budget.startTask(true, nowMs);
-                lagBytes[index] -= budget.computeRebuildSliceBytes(lagBytes[index]);
-                stepCounts[index]++;
-            }
-        }
-
-        assertThat(stepCounts[1]).isGreaterThan(stepCounts[0] * 99 / 100);
-        assertThat(stepCounts[2]).isLessThan(stepCounts[0] / 9);
-    }
-
-    @Test
-    void rebuildHasNoSliceLimitAsAStandbyOrBesideARunningTask() {
-        budget.startStep(false, nowMs);
-        budget.startTask(false, nowMs);
-        assertThat(budget.computeRebuildSliceBytes(1)).isEqualTo(Long.MAX_VALUE);
-
-        budget.startStep(true, nowMs);
-        budget.startTask(true, nowMs);
-        assertThat(budget.computeRebuildSliceBytes(1)).isEqualTo(Long.MAX_VALUE);
-    }
-
-    @Test
     void replayOfAnOwnerIsLimitedByBytesOnlyAndPrecedesStandbys() {
         budget.startStep(false, nowMs);
         assertThat(applyRecords(false, 10)).isEqualTo(30);

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,6 @@ final class BackgroundJob implements Runnable, JobContext {
     private final List<BlockFileWriter> writers = new ArrayList<>();
     private @Nullable Consumer<JobContext> work;
     private @Nullable Throwable failure;
-    private @Nullable MergePacer pacer;
     private volatile boolean isCancelled;
     private volatile boolean isDone;
 
@@ -28,11 +26,6 @@ final class BackgroundJob implements Runnable, JobContext {
         this.directory = directory;
         random = new SplittableRandom(seed);
         this.work = work;
-    }
-
-    /** Makes the job run slowly while {@code condition} holds. Precedes its submission. */
-    void yieldWhile(BooleanSupplier condition) {
-        pacer = new MergePacer(() -> !isCancelled && condition.getAsBoolean());
     }
 
     @Override
@@ -94,9 +87,6 @@ final class BackgroundJob implements Runnable, JobContext {
 
     @Override
     public void checkCancelled() {
-        if (pacer != null) {
-            pacer.pauseIfDue();
-        }
         if (isCancelled) {
             throw new CancellationException("the store was closed");
         }

@@ -108,10 +108,7 @@ final class Maintenance {
 
     /** A verification runs as a merge. If the task waits for it, it must not wait for recovering tasks. */
     void setVerificationAwaited(boolean isAwaited) {
-        if (isVerificationAwaited != isAwaited) {
-            isVerificationAwaited = isAwaited;
-            shared.awaitedVerificationCount().addAndGet(isAwaited ? 1 : -1);
-        }
+        isVerificationAwaited = isAwaited;
     }
 
     void advance(long nowMs) {
@@ -151,7 +148,6 @@ final class Maintenance {
 
     void close() {
         setRole(CopyRole.UNPLACED);
-        setVerificationAwaited(false);
         Stream.of(flush, merge, load)
                 .filter(Objects::nonNull)
                 .forEach(running -> Objects.requireNonNull(running).job().cancel());
@@ -230,7 +226,6 @@ final class Maintenance {
                 if (tableJob.getCostBytes() == 0) {
                     shared.executor().execute(merge.job());
                 } else {
-                    merge.job().yieldWhile(shared::shouldMergesYield);
                     shared.merges().submitJob(merge.job(), tableJob.getCostBytes());
                 }
                 return;

@@ -15,8 +15,7 @@ record SharedResources(
         JobQueue scrubs,
         JobQueue standbyLoads,
         AtomicInteger recoveringCount,
-        AtomicInteger rebuildingOwnerCount,
-        AtomicInteger awaitedVerificationCount) {
+        AtomicInteger rebuildingOwnerCount) {
     /** Merges and scrubbing wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
     private static final int START_DELAY_DIVISOR = 6;
 
@@ -31,12 +30,6 @@ record SharedResources(
                 new JobQueue(executor, 1, options.scrubBytesPerSecond(), startDelayMs),
                 new JobQueue(executor, 1, options.backgroundBytesPerSecond(), 0),
                 new AtomicInteger(),
-                new AtomicInteger(),
                 new AtomicInteger());
-    }
-
-    /** A verification waits in the queue of the merges. */
-    boolean shouldMergesYield() {
-        return recoveringCount.get() > 0 && awaitedVerificationCount.get() == 0;
     }
 }

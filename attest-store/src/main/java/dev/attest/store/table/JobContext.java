@@ -7,6 +7,6 @@ public interface JobContext {
     /** Creates a file with a random ID. The task store closes it, and deletes it unless the table lists it after install. */
     BlockFileWriter createFile();
 
-    /** Throws if the store was closed or wiped, and can pause a merge. Writers call it on their own; long loops that only read must call it. */
+    /** Throws if the store was closed or wiped. Writers call it on their own; long loops that only read must call it. */
     void checkCancelled();
 }
