@@ -5,7 +5,7 @@ package dev.attest.store;
  *
  * @param memoryBudgetBytes shared by all tasks: 1/4 for memtables, 5/8 for filters and indexes, 1/8 for caches
  * @param memtableBytes the memtable size of one task that starts a checkpoint
- * @param checkpointIntervalMs the longest time that an applied commit waits for a checkpoint
+ * @param checkpointIntervalMs the longest time that an applied commit waits for a checkpoint, with up to 256 tasks
  * @param backgroundBytesPerSecond the average read rate of merges
  * @param maxConcurrentMerges should be below the executor's thread count, so that checkpoints never wait for a merge
  * @param scrubBytesPerSecond the average read rate of the scrubber; 0 disables it

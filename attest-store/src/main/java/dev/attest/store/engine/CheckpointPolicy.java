@@ -15,6 +15,20 @@ final class CheckpointPolicy implements AutoCloseable {
 
     private static final int MIN_INTERVAL_TASK_COUNT = 10;
 
+    /**
+     * With more tasks the interval grows in proportion, unless the task has {@link #MAX_DEFERRED_COMMIT_COUNT} commits: a
+     * checkpoint of any size takes as long as a replay of those (journal/many-partitions.md).
+     */
+    private static final int MAX_FULL_INTERVAL_TASK_COUNT = 256;
+
+    private static final int MAX_DEFERRED_COMMIT_COUNT = 64;
+
+    /** Below this fraction of {@link StoreOptions#memtableBytes}, creating and syncing files dominates a checkpoint. */
+    private static final int SMALL_MEMTABLE_DIVISOR = 16;
+
+    /** A small memtable is flushed at this multiple of its share of the free memory, so the largest go first. */
+    private static final int FREE_SHARE_FACTOR = 8;
+
     private static final long UNSET = Long.MIN_VALUE;
 
     private final StoreOptions options;
@@ -24,6 +38,7 @@ final class CheckpointPolicy implements AutoCloseable {
     private long activeBytes;
     private long frozenBytes;
     private long changelogBytes;
+    private long commitCount;
     private long firstChangeTimeMs = UNSET;
     private boolean isRequested;
 
@@ -37,6 +52,7 @@ final class CheckpointPolicy implements AutoCloseable {
 
     void recordCommit(long recordBytes, long memtableBytes) {
         changelogBytes += recordBytes;
+        commitCount++;
         account.reserve(memtableBytes - activeBytes);
         activeBytes = memtableBytes;
     }
@@ -63,10 +79,23 @@ final class CheckpointPolicy implements AutoCloseable {
                 || Math.abs(nowMs - firstChangeTimeMs) >= (isComplete ? computeScaledIntervalMs() : intervalMs)
                 || activeBytes >= options.memtableBytes()
                 || (isComplete && changelogBytes >= replayLimitBytes)
-                || (2 * pool.getUsedBytes() > pool.getLimitBytes() && 2 * activeBytes > pool.getFairShareBytes());
+                || mustReleaseMemory();
+    }
+
+    private boolean mustReleaseMemory() {
+        long freeBytes = pool.getLimitBytes() - pool.getUsedBytes();
+        return 2 * freeBytes < pool.getLimitBytes()
+                && 2 * activeBytes > pool.getFairShareBytes()
+                && activeBytes
+                        >= Math.min(
+                                options.memtableBytes() / SMALL_MEMTABLE_DIVISOR,
+                                FREE_SHARE_FACTOR * freeBytes / pool.getAccountCount());
     }
 
     private long computeScaledIntervalMs() {
+        if (pool.getAccountCount() > MAX_FULL_INTERVAL_TASK_COUNT && commitCount < MAX_DEFERRED_COMMIT_COUNT) {
+            return intervalMs * pool.getAccountCount() / MAX_FULL_INTERVAL_TASK_COUNT;
+        }
         int taskCount = Math.max(MIN_INTERVAL_TASK_COUNT, Math.min(FULL_INTERVAL_TASK_COUNT, pool.getAccountCount()));
         return intervalMs * taskCount / FULL_INTERVAL_TASK_COUNT;
     }
@@ -80,6 +109,8 @@ final class CheckpointPolicy implements AutoCloseable {
         frozenBytes = activeBytes;
         activeBytes = 0;
         changelogBytes = 0;
+        commitCount = 0;
+
         firstChangeTimeMs = UNSET;
         isRequested = false;
     }

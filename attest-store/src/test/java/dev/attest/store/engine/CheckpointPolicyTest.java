@@ -1,0 +1,54 @@
+package dev.attest.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.store.StoreOptions;
+import dev.attest.store.table.MemoryPool;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CheckpointPolicyTest {
+    private static final int TASK_COUNT = 2_048;
+    private static final long SHARE_BYTES = 64 << 10;
+    private static final StoreOptions OPTIONS = StoreOptions.forMemoryBudget(4 * TASK_COUNT * SHARE_BYTES);
+
+    private final MemoryPool pool = new MemoryPool(TASK_COUNT * SHARE_BYTES);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<CheckpointPolicy> policies = Stream.generate(() -> new CheckpointPolicy(OPTIONS, pool, random))
+            .limit(TASK_COUNT)
+            .toList();
+
+    @Test
+    void onlyAQuietTaskAmongManyWaitsBeyondTheInterval() {
+        CheckpointPolicy quiet = policies.get(0);
+        CheckpointPolicy busy = policies.get(1);
+        quiet.recordCommit(100, 100);
+        for (int count = 0; count < 64; count++) {
+            busy.recordCommit(100, 100);
+        }
+        assertThat(policies).noneMatch(policy -> policy.isDue(0, true));
+
+        assertThat(busy.isDue(OPTIONS.checkpointIntervalMs(), true)).isTrue();
+        assertThat(quiet.isDue(5 * OPTIONS.checkpointIntervalMs(), true)).isFalse();
+        assertThat(quiet.isDue(8 * OPTIONS.checkpointIntervalMs(), true)).isTrue();
+        policies.subList(256, TASK_COUNT).forEach(CheckpointPolicy::close);
+        assertThat(quiet.isDue(OPTIONS.checkpointIntervalMs(), true)).isTrue();
+    }
+
+    @Test
+    void largestMemtablesAreFlushedFirst() {
+        policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES * 3 / 4));
+        policies.get(0).recordCommit(100, 2 * SHARE_BYTES);
+
+        assertThat(policies).filteredOn(policy -> policy.isDue(0, true)).containsExactly(policies.get(0));
+    }
+
+    @Test
+    void everyBackpressuredTaskHasACheckpointDue() {
+        policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES + 1));
+
+        assertThat(policies).allMatch(policy -> policy.isBackpressured() && policy.isDue(0, true));
+    }
+}
