@@ -35,5 +35,5 @@ its minimum, it was 4% and 17%. These runs are too few and too noisy, so that ch
 `FetchQueues.listDemands` took 9% of the core and the stores' background jobs 22%.
 
 Two alternating, checked runs each at 1,024 partitions, beside a test suite, point the same way, but their ranges overlap:
-175,000 and 225,000 now, 218,000 and 237,000 at bd82b47, and 210,000 and 299,000 with that change. It is in
-[experiments/bulk-fetch](../experiments/bulk-fetch).
+175,000 and 225,000 now, 218,000 and 237,000 at bd82b47, and 210,000 and 299,000 with that change. It was kept as an
+experiment.

@@ -34,6 +34,9 @@ public interface LogReader extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** Runs the pending wakeups of batches that cursors can already return, on the calling thread. */
+    default void deliverWakeups() {}
+
     @Override
     void close();
 }

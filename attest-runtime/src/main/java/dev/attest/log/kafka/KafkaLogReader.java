@@ -45,6 +45,11 @@ final class KafkaLogReader implements LogReader, Client {
     }
 
     @Override
+    public void deliverWakeups() {
+        queues.deliverWakeups();
+    }
+
+    @Override
     public void close() {
         isClosed = true;
         wakeFetcher();

@@ -41,6 +41,9 @@ final class BrokerFetcher {
     /** Most partitions of a deferred fetch have new records, so a session would omit few of them. */
     private static final int MIN_DEFERRED_SESSION_PARTITIONS = 64;
 
+    /** Low, because a partition beyond a full response costs less than another request. */
+    private static final int ESTIMATED_BYTES_PER_OFFSET = 64;
+
     private enum FetchKind {
         BACKLOG(0),
         DEFERRED_INPUT(0),
@@ -125,7 +128,7 @@ final class BrokerFetcher {
             } else if (needsBacklog) {
                 sendFetch(
                         broker,
-                        selectFairly(atEnd, behind, maxBytes / Math.max(1, shareBytes)),
+                        selectFairly(atEnd, behind, maxBytes, shareBytes),
                         FetchKind.BACKLOG,
                         maxBytes,
                         shareBytes);
@@ -151,13 +154,20 @@ final class BrokerFetcher {
     }
 
     /** A broker fills a response in the order of the request, so the cursor that has waited longest comes first. */
-    private static List<Demand> selectFairly(List<Demand> atEnd, List<Demand> behind, int maxBacklogCount) {
+    static List<Demand> selectFairly(List<Demand> atEnd, List<Demand> behind, int maxBytes, int shareBytes) {
         behind.sort(Comparator.comparingLong(demand -> demand.cursor().state.serviceNumber));
         List<Demand> selected = new ArrayList<>(atEnd);
-        int backlogCount = 0;
+        long estimatedBytes = 0;
         for (Demand demand : behind) {
-            if (demand.cursor().getEndOffset() < 0 || backlogCount++ <= maxBacklogCount) {
+            long endOffset = demand.cursor().getEndOffset();
+            if (endOffset < 0) {
                 selected.add(demand);
+            } else if (estimatedBytes <= maxBytes) {
+                selected.add(demand);
+                estimatedBytes += Math.min(
+                        shareBytes,
+                        ESTIMATED_BYTES_PER_OFFSET
+                                * (endOffset - demand.position().offset()));
             }
         }
         return selected;

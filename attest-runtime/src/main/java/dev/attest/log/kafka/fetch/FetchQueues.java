@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  * dropped, and fetched again after their next poll.
  */
 public final class FetchQueues {
-    private static final int MIN_SHARE_BYTES = 64 << 10;
+    /** Many backlogs take turns at this size: a partition in a fetch or a commit has a fixed cost. */
+    private static final int MIN_SHARE_BYTES = 256 << 10;
+
     private static final long ENTRY_OVERHEAD_BYTES = 256;
     /** An estimate of a codec's buffers. */
     private static final int OPEN_BATCH_BYTES = 128 << 10;
 
-    /** The caller of each cursor holds one decoded batch. They add up to this, unless each is at the minimum. */
+    /** The caller of each cursor holds one decoded batch. Beyond half of this in all, each gets an equal share of it. */
     private static final int TOTAL_DECODED_BYTES = 32 << 20;
 
     private static final int MIN_DECODED_BYTES = 16 << 10;
@@ -56,10 +59,10 @@ public final class FetchQueues {
     private final RecordDecoder decoder =
             new RecordDecoder(Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8));
     private final Map<TopicPartition, QueueCursor> cursors = new LinkedHashMap<>();
-    private final Queue<Runnable> heldWakeups = new ArrayDeque<>();
-    private boolean areWakeupsHeld;
+    private final Queue<Runnable> pendingWakeups = new ConcurrentLinkedQueue<>();
     private long totalBytes;
     private long shareBytes;
+    private long totalDecodedBytes;
     private @Nullable LogException readerError;
 
     /** {@code wakeFetcher} is called when {@link #listDemands} has a new demand that justifies a request. */
@@ -89,16 +92,15 @@ public final class FetchQueues {
         listCursors().forEach(cursor -> cursor.fail(error));
     }
 
-    /** Delays the wakeups of responses until {@link #releaseWakeups}. Only the fetch thread calls both. */
-    void holdWakeups() {
-        areWakeupsHeld = true;
-    }
-
-    void releaseWakeups() {
-        areWakeupsHeld = false;
-        for (Runnable wakeup = heldWakeups.poll(); wakeup != null; wakeup = heldWakeups.poll()) {
+    /** Runs the wakeups of the responses so far. On one core, a wakeup for each partition would switch threads. */
+    public void deliverWakeups() {
+        for (Runnable wakeup = pendingWakeups.poll(); wakeup != null; wakeup = pendingWakeups.poll()) {
             wakeup.run();
         }
+    }
+
+    synchronized int getCursorCount() {
+        return cursors.size();
     }
 
     synchronized List<QueueCursor> listCursors() {
@@ -108,8 +110,7 @@ public final class FetchQueues {
     /** Returns the cursors that may fetch now, after evicting cursors if that is needed. */
     synchronized List<Demand> listDemands() {
         if (isCongested()) {
-            long nowNanos = nanoClock.getAsLong();
-            cursors.values().forEach(cursor -> cursor.evictIfUnused(nowNanos));
+            evictUnusedCursors();
         }
         int activeCount = 0;
         for (QueueCursor cursor : cursors.values()) {
@@ -119,14 +120,23 @@ public final class FetchQueues {
         shareBytes = Math.max(MIN_SHARE_BYTES, totalLimitBytes / Math.max(8, 2 * activeCount));
         List<Demand> demands = new ArrayList<>();
         for (QueueCursor cursor : cursors.values()) {
-            if (cursor.error == null
-                    && !cursor.isEvicted
-                    && cursor.queuedBytes < shareBytes
-                    && totalBytes < (cursor.isBehind() ? backlogLimitBytes : totalLimitBytes)) {
+            if (cursor.error == null && !cursor.isEvicted && cursor.queuedBytes < shareBytes && cursor.hasRoom()) {
                 demands.add(new Demand(cursor, cursor.fetchPosition, cursor.isLow()));
             }
         }
         return demands;
+    }
+
+    /** While the unused cursors leave room for a response, the others go on, and eviction would only repeat fetches. */
+    private void evictUnusedCursors() {
+        long nowNanos = nanoClock.getAsLong();
+        long unusedBytes = 0;
+        for (QueueCursor cursor : cursors.values()) {
+            unusedBytes += nowNanos - cursor.lastUseNanos > minEvictionTimeoutNanos ? cursor.queuedBytes : 0;
+        }
+        if (unusedBytes > backlogLimitBytes * 3 / 4) {
+            cursors.values().forEach(cursor -> cursor.evictIfUnused(nowNanos));
+        }
     }
 
     /** Returns whether time alone can change {@link #listDemands}. */
@@ -156,6 +166,7 @@ public final class FetchQueues {
         private InputPosition returnedPosition;
         private InputPosition fetchPosition;
         private long queuedBytes;
+        private int decodedBytes;
         private long lastUseNanos;
         private long evictionTimeoutNanos = minEvictionTimeoutNanos;
         private boolean isEvicted;
@@ -180,15 +191,17 @@ public final class FetchQueues {
             RecordDecoder.Source head;
             int targetBytes;
             synchronized (FetchQueues.this) {
+                setDecodedBytes(0);
                 head = queue.peek();
                 if (head == null) {
                     handleEmptyQueue();
                     return null;
                 }
                 isDecoding = true;
+                int shareCount = totalDecodedBytes < TOTAL_DECODED_BYTES / 2 ? 1 : cursors.size();
                 targetBytes = Math.max(
-                        MIN_DECODED_BYTES,
-                        Math.min(RecordDecoder.MAX_TARGET_BYTES, TOTAL_DECODED_BYTES / cursors.size()));
+                        MIN_DECODED_BYTES, Math.min(RecordDecoder.MAX_TARGET_BYTES, TOTAL_DECODED_BYTES / shareCount));
+                setDecodedBytes(targetBytes);
             }
             long previousBytes = computeSizeBytes(head);
             Batch batch;
@@ -234,6 +247,7 @@ public final class FetchQueues {
         public void close() {
             synchronized (FetchQueues.this) {
                 if (cursors.remove(partition, this)) {
+                    setDecodedBytes(0);
                     var unused = discardAndFail(new LogException("The cursor of " + partition + " is closed", null));
                 }
             }
@@ -259,12 +273,8 @@ public final class FetchQueues {
                     needsPoll = true;
                 }
                 endOffset = lastStableOffset;
-                if (areWakeupsHeld) {
-                    heldWakeups.add(wakeup);
-                    return;
-                }
+                pendingWakeups.add(wakeup);
             }
-            wakeup.run();
         }
 
         /** The caller receives {@code cause} after the queued batches. */
@@ -283,6 +293,11 @@ public final class FetchQueues {
             return new LogException("Cannot read " + partition + ": " + cause, cause);
         }
 
+        private void setDecodedBytes(int byteCount) {
+            totalDecodedBytes += byteCount - decodedBytes;
+            decodedBytes = byteCount;
+        }
+
         private void handleEmptyQueue() {
             if (error != null) {
                 throw error;
@@ -296,6 +311,10 @@ public final class FetchQueues {
 
         private boolean isBehind() {
             return endOffset >= 0 && fetchPosition.offset() < endOffset;
+        }
+
+        private boolean hasRoom() {
+            return totalBytes < (isBehind() ? backlogLimitBytes : totalLimitBytes);
         }
 
         private boolean isLow() {
@@ -332,7 +351,7 @@ public final class FetchQueues {
             long previousTotalBytes = totalBytes;
             queuedBytes += sizeBytes;
             totalBytes += sizeBytes;
-            if ((!wasLow && isLow())
+            if ((!wasLow && isLow() && hasRoom())
                     || (previousTotalBytes >= backlogLimitBytes && totalBytes < backlogLimitBytes)
                     || (previousTotalBytes >= totalLimitBytes && totalBytes < totalLimitBytes)) {
                 wakeFetcher.run();

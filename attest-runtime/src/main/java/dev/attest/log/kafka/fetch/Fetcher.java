@@ -29,6 +29,9 @@ public final class Fetcher implements AutoCloseable {
     /** A former leader would report a position of a later epoch as lost. After this time the log really is older. */
     private static final long STALE_METADATA_TIMEOUT_MS = 10_000;
 
+    /** Routing visits every cursor, so with thousands of them it is spaced, and serves several events at once. */
+    private static final int ROUTED_CURSORS_PER_MS = 256;
+
     private record Deferral(long endNanos, CompletableFuture<@Nullable Void> completion) {}
 
     private final FetchQueues queues;
@@ -44,6 +47,8 @@ public final class Fetcher implements AutoCloseable {
     /** The last deferral whose requests were sent. */
     private Deferral endedDeferral = deferral;
 
+    private long nextRoutingNanos = System.nanoTime();
+
     /** {@code config} has the settings of a consumer. */
     public Fetcher(AbstractConfig config, FetchQueues queues) {
         this.queues = queues;
@@ -57,18 +62,18 @@ public final class Fetcher implements AutoCloseable {
         long nowMs = BrokerConnections.getNowMs();
         try {
             long deadlineMs = sendDueRequests(nowMs);
-            queues.releaseWakeups();
+            queues.deliverWakeups();
             connections.poll(Math.max(0, deadlineMs - nowMs));
         } catch (KafkaException e) {
-            queues.releaseWakeups();
+            queues.deliverWakeups();
             failCursors(e);
-        }
-        if (!endedDeferral.completion().isDone()) {
-            // On one core, the caller would otherwise step all its tasks after the first partition of a response.
-            queues.holdWakeups();
         }
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();
+        }
+        // The wakeups of a deferred fetch follow its completion, in the next step.
+        if (endedDeferral.completion().isDone()) {
+            queues.deliverWakeups();
         }
     }
 
@@ -94,6 +99,10 @@ public final class Fetcher implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality") // Each hint is a new instance.
     private long sendDueRequests(long nowMs) {
         Deferral current = deferral;
+        long pauseMs = TimeUnit.NANOSECONDS.toMillis(nextRoutingNanos - System.nanoTime());
+        if (pauseMs > 0 && current.completion().isDone()) {
+            return nowMs + pauseMs;
+        }
         long remainingMs = TimeUnit.NANOSECONDS.toMillis(current.endNanos() - System.nanoTime());
         if (remainingMs > 0) {
             return Math.min(nowMs + remainingMs, sendRequests(Pacing.DEFERRED, nowMs));
@@ -112,6 +121,8 @@ public final class Fetcher implements AutoCloseable {
     private long sendRequests(Pacing pacing, long nowMs) {
         Map<Node, List<Demand>> demandsByBroker = new HashMap<>();
         List<Demand> demands = queues.listDemands();
+        nextRoutingNanos =
+                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(queues.getCursorCount() / ROUTED_CURSORS_PER_MS);
         long deadlineMs = queues.isCongested() ? nowMs + EVICTION_CHECK_INTERVAL_MS : Long.MAX_VALUE;
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;

@@ -65,6 +65,59 @@ class FetchQueuesTest {
     }
 
     @Test
+    void cursorThatWaitsIsNotEvictedWhileItLeavesRoomForOthers() {
+        QueueCursor waiting = openCursor(0);
+        for (int i = 0; i < TOTAL_RECORD_LIMIT / 4; i++) {
+            fetchRecord();
+        }
+        QueueCursor active = openCursor(1);
+        for (int step = 0; step < 100; step++) {
+            nowNanos += 100_000_000;
+            for (int i = 0; i < TOTAL_RECORD_LIMIT; i++) {
+                queues.listDemands().stream()
+                        .filter(demand -> demand.cursor().equals(active))
+                        .forEach(this::addRecord);
+            }
+            assertThat(queues.isCongested()).isTrue();
+            assertThat(active.poll()).isNotNull();
+        }
+        assertThat(waiting.poll()).isNotNull();
+    }
+
+    @Test
+    void batchesAreLargeUntilManyCallersHoldOne() {
+        List<QueueCursor> cursors =
+                IntStream.range(0, 2_048).mapToObj(this::openCursor).toList();
+        SimpleRecord[] records = new SimpleRecord[200];
+        Arrays.fill(records, new SimpleRecord(new byte[1_000]));
+        byte[] bytes = Utils.toArray(
+                MemoryRecords.withRecords(0, Compression.NONE, records).buffer());
+        int[] recordCounts = new int[cursors.size()];
+        for (int index = 0; index < cursors.size(); index++) {
+            if (index == cursors.size() - 1) {
+                cursors.subList(0, 1_500).forEach(Cursor::close);
+            }
+            CommittedBatches batches = new CommittedBatches(bytes, 0, new InputPosition(records.length, 0));
+            cursors.get(index).addResponse(new InputPosition(0, -1), List.of(batches), records.length);
+            recordCounts[index] = cursors.get(index).poll().records().size();
+        }
+        assertThat(recordCounts[0]).isGreaterThan(100).isEqualTo(recordCounts[cursors.size() - 1]);
+        assertThat(Arrays.stream(recordCounts).sum()).as("decoded kilobytes").isLessThan(48 << 10);
+    }
+
+    @Test
+    void requestHasAsManyBacklogsAsFillItsResponse() {
+        List<QueueCursor> cursors =
+                IntStream.range(0, 1_000).mapToObj(this::openCursor).toList();
+        cursors.forEach(cursor -> cursor.addResponse(new InputPosition(0, -1), List.of(), 10));
+        assertThat(BrokerFetcher.selectFairly(List.of(), queues.listDemands(), 2 << 20, 256 << 10))
+                .hasSize(1_000);
+        cursors.forEach(cursor -> cursor.addResponse(new InputPosition(0, -1), List.of(), 10_000));
+        assertThat(BrokerFetcher.selectFairly(List.of(), queues.listDemands(), 2 << 20, 256 << 10))
+                .hasSize(9);
+    }
+
+    @Test
     void everyCursorReturnsEachOffsetOnceAtAnyPollingRate() {
         Random random = new Random(1);
         List<QueueCursor> cursors =
