@@ -187,6 +187,7 @@ final class ActiveTask implements Participant {
         Fault fault = Fault.createLogDamage(changelog + " has lost " + ChainCheck.describe(parent)
                 + ": its child was written at offset " + record.offset());
         lostTail = new LostTail(record, Halt.publish(changelog.partition(), fault, context, host));
+        host.scheduleStep(0);
     }
 
     private void applyCommit(CommittedRecord record) {
@@ -208,6 +209,7 @@ final class ActiveTask implements Participant {
     private void failStore(StoreException failure) {
         abandonStore();
         storeFailure = failure;
+        host.scheduleStep(0);
     }
 
     /** Ends the permission to run. */

@@ -108,6 +108,19 @@ public final class Task {
         return phase instanceof Running;
     }
 
+    /**
+     * Returns whether the task's wakeups and deadlines cover all that it waits for, apart from periodic maintenance.
+     * Otherwise it also polls what the tasks share, such as the committer or the warm-up.
+     */
+    public boolean isEventDriven() {
+        if (phase instanceof Restoring restoring) {
+            return restoring.follower().getLag() != 0;
+        }
+        return phase instanceof Running
+                ? roles.isOwner()
+                : phase instanceof Closed || phase instanceof Standby || phase instanceof Acquiring;
+    }
+
     /** Returns whether the task has released its claim and closed its files. */
     public boolean isClosed() {
         return phase instanceof Closed && !copy.isOpen();

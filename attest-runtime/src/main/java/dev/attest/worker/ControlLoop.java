@@ -143,7 +143,7 @@ final class ControlLoop extends Loop {
             }
         });
         if (context.monitor().poll()) {
-            taskLoops.forEach(Loop::wake);
+            dispatcher.getSlots().forEach(TaskSlot::wakeHost);
         }
         if (placement == null && !isLeaving && context.monitor().isStarted()) {
             placement = joinApplication();

@@ -2,6 +2,7 @@ package dev.attest.worker;
 
 import dev.attest.commit.Committer;
 import dev.attest.commit.InputDeferral;
+import dev.attest.commit.Session;
 import dev.attest.log.LogReader;
 import dev.attest.ownership.OwnershipContext;
 import dev.attest.runtime.Loop;
@@ -14,15 +15,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One processing thread: steps its tasks in turn and commits them in one session. */
-final class TaskLoop extends Loop implements TaskHost {
+final class TaskLoop extends Loop {
     private static final long OFFSET_PUBLISH_INTERVAL_MS = 1_000;
     /** Repairs a lost or expired copy of the offsets of idle tasks. */
     private static final long OFFSET_REPUBLISH_INTERVAL_MS = 15_000;
@@ -35,8 +38,8 @@ final class TaskLoop extends Loop implements TaskHost {
     private final WarmUp warmUp;
     private final LogReader inputReader;
     private final LogReader changelogReader;
-    private final Queue<TaskSlot> arrivals = new ConcurrentLinkedQueue<>();
-    private final List<TaskSlot> slots = new ArrayList<>();
+    private final Queue<HostedTask> arrivals = new ConcurrentLinkedQueue<>();
+    private final List<HostedTask> tasks = new ArrayList<>();
     private final RestoreBudget restoreBudget = new RestoreBudget();
     private final SliceShares sliceShares = new SliceShares();
     private final BacklogQueue backlogQueue = new BacklogQueue();
@@ -45,6 +48,7 @@ final class TaskLoop extends Loop implements TaskHost {
     private long nextPublishMs = Long.MIN_VALUE;
     private long nextRepublishMs = Long.MIN_VALUE;
     private int firstIndex;
+    private @Nullable Session lastSession;
 
     TaskLoop(TaskContext context, RandomGenerator random, BooleanSupplier isClosing) {
         super(context.clock());
@@ -60,8 +64,9 @@ final class TaskLoop extends Loop implements TaskHost {
 
     /** Thread-safe. */
     void addSlot(TaskSlot slot) {
-        slot.setHost(this);
-        arrivals.add(slot);
+        HostedTask hosted = new HostedTask(slot);
+        slot.setHost(hosted);
+        arrivals.add(hosted);
         wake();
     }
 
@@ -73,19 +78,18 @@ final class TaskLoop extends Loop implements TaskHost {
     @Override
     protected void runStep() {
         stalledSinceMs = Math.min(getNowMs(), committer.getStalledSinceMs());
-        for (TaskSlot slot = arrivals.poll(); slot != null; slot = arrivals.poll()) {
-            slots.add(slot);
+        for (HostedTask hosted = arrivals.poll(); hosted != null; hosted = arrivals.poll()) {
+            tasks.add(hosted);
         }
         committer.poll();
         stepTasks();
-        slots.removeIf(this::handOver);
         pollCommitter();
         publishOffsets();
         if (committer.getStalledSinceMs() < getNowMs() - context.settings().failureTimeoutMs() && !hasTaskToCommit()) {
             committer.clearStall();
         }
         stalledSinceMs = committer.getStalledSinceMs();
-        if (isClosing() && slots.stream().allMatch(slot -> slot.getTask().isClosed())) {
+        if (isClosing.getAsBoolean() && tasks.stream().allMatch(hosted -> hosted.task.isClosed())) {
             committer.close();
             inputReader.close();
             changelogReader.close();
@@ -99,18 +103,22 @@ final class TaskLoop extends Loop implements TaskHost {
         sliceShares.startStep();
         deferral.startStep();
         backlogQueue.startStep();
-        int slotCount = slots.size();
+        // After the deferral has seen its fetch complete, so that this step processes all of that input.
+        inputReader.deliverWakeups();
+        changelogReader.deliverWakeups();
+        boolean areAllDue = pollSharedEvent();
+        boolean hasLeavingTask = false;
+        int taskCount = tasks.size();
         int nextFirstIndex = -1;
-        for (int count = 0; count < slotCount; count++) {
-            int index = (firstIndex + count) % slotCount;
-            TaskSlot slot = slots.get(index);
+        for (int count = 0; count < taskCount; count++) {
+            int index = (firstIndex + count) % taskCount;
+            HostedTask hosted = tasks.get(index);
             long startMs = getNowMs();
-            restoreBudget.startTask(slot.getTask().holdsLease(), startMs);
-            slot.getTask().step(this, !equals(slot.getTarget()));
-            if (slot.getTask().holdsLease() && !slot.getTask().isRunning()) {
-                // The first commit after an acquisition must not wait for a fetch.
-                deferral.suspend();
+            if (!areAllDue && !hosted.isDue(startMs)) {
+                continue;
             }
+            restoreBudget.startTask(hosted.task.holdsLease(), startMs);
+            hasLeavingTask |= hosted.stepTask();
             boolean isExhausted = restoreBudget.finishTask(updateTime());
             if (nextFirstIndex < 0 && (isExhausted || committer.isFull())) {
                 nextFirstIndex = index + 1;
@@ -123,11 +131,23 @@ final class TaskLoop extends Loop implements TaskHost {
         }
         firstIndex = nextFirstIndex < 0 ? firstIndex : nextFirstIndex;
         deferral.finishStep();
+        if (hasLeavingTask) {
+            tasks.removeIf(hosted -> handOver(hosted.slot));
+        }
+    }
+
+    /** Returns whether there is an event that concerns all tasks and wakes none of them. */
+    private boolean pollSharedEvent() {
+        Session previousSession = lastSession;
+        lastSession = committer.getReadySession();
+        return !Objects.equals(lastSession, previousSession)
+                || isClosing.getAsBoolean()
+                || context.monitor().getFault() != null;
     }
 
     private boolean hasRunningTask() {
-        for (TaskSlot slot : slots) {
-            if (slot.getTask().isRunning()) {
+        for (HostedTask hosted : tasks) {
+            if (hosted.task.isRunning()) {
                 return true;
             }
         }
@@ -136,8 +156,8 @@ final class TaskLoop extends Loop implements TaskHost {
 
     private boolean hasTaskToCommit() {
         OwnershipContext ownership = context.ownership();
-        return slots.stream()
-                .map(TaskSlot::getTask)
+        return tasks.stream()
+                .map(hosted -> hosted.task)
                 .anyMatch(task -> task.holdsLease()
                         || ownership.control().getTask(task.getPartition()).isOwner(ownership.worker()));
     }
@@ -150,7 +170,7 @@ final class TaskLoop extends Loop implements TaskHost {
 
     private boolean handOver(TaskSlot slot) {
         TaskLoop target = slot.getTarget();
-        if (equals(target) || isClosing() || !slot.getTask().detachFromHost()) {
+        if (equals(target) || isClosing.getAsBoolean() || !slot.getTask().detachFromHost()) {
             return false;
         }
         target.addSlot(slot);
@@ -163,8 +183,8 @@ final class TaskLoop extends Loop implements TaskHost {
         }
         nextPublishMs = getNowMs() + OFFSET_PUBLISH_INTERVAL_MS;
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        for (TaskSlot slot : slots) {
-            Task task = slot.getTask();
+        for (HostedTask hosted : tasks) {
+            Task task = hosted.task;
             task.getCommittedPositions()
                     .forEach((topic, position) ->
                             offsets.put(new TopicPartition(topic, task.getPartition()), position.offset()));
@@ -176,67 +196,95 @@ final class TaskLoop extends Loop implements TaskHost {
         publishedOffsets = offsets;
     }
 
-    @Override
-    public Committer getCommitter() {
-        return committer;
-    }
+    /** One task's view of this loop. */
+    private final class HostedTask extends TaskSchedule implements TaskHost {
+        private final TaskSlot slot;
+        private final Task task;
 
-    @Override
-    public WarmUp getWarmUp() {
-        return warmUp;
-    }
+        HostedTask(TaskSlot slot) {
+            super(TaskLoop.this);
+            this.slot = slot;
+            task = slot.getTask();
+        }
 
-    @Override
-    public LogReader getInputReader() {
-        return inputReader;
-    }
+        /** Returns whether the task belongs on another loop. */
+        boolean stepTask() {
+            startStep(tasks.size());
+            boolean isLeaving = !TaskLoop.this.equals(slot.getTarget());
+            task.step(this, isLeaving);
+            if (!task.isEventDriven()) {
+                joinNextStep();
+            }
+            if (task.holdsLease() && !task.isRunning()) {
+                // The first commit after an acquisition must not wait for a fetch.
+                deferral.suspend();
+            }
+            return isLeaving;
+        }
 
-    @Override
-    public LogReader getChangelogReader() {
-        return changelogReader;
-    }
+        @Override
+        public Committer getCommitter() {
+            return committer;
+        }
 
-    @Override
-    public UUID createId() {
-        return RandomIds.createId(random);
-    }
+        @Override
+        public WarmUp getWarmUp() {
+            return warmUp;
+        }
 
-    @Override
-    public boolean hasRestoreBudget() {
-        boolean isAvailable = restoreBudget.isAvailable(updateTime());
-        if (!isAvailable) {
+        @Override
+        public LogReader getInputReader() {
+            return inputReader;
+        }
+
+        @Override
+        public LogReader getChangelogReader() {
+            return changelogReader;
+        }
+
+        @Override
+        public UUID createId() {
+            return RandomIds.createId(random);
+        }
+
+        @Override
+        public boolean hasRestoreBudget() {
+            boolean isAvailable = restoreBudget.isAvailable(updateTime());
+            if (!isAvailable) {
+                scheduleStep(0);
+            }
+            return isAvailable;
+        }
+
+        @Override
+        public void chargeRestoreBudget(long byteCount) {
+            restoreBudget.charge(byteCount);
+        }
+
+        @Override
+        public boolean mayProcess(int partition) {
+            if (committer.isFull()) {
+                joinNextStep();
+                return false;
+            }
+            boolean isWaiting = backlogQueue.isWaiting(partition);
+            if (isWaiting) {
+                scheduleStep(0);
+            }
+            return !isWaiting;
+        }
+
+        @Override
+        public int recordProcessing(int partition, long inputLag) {
+            restoreBudget.recordProcessing();
+            deferral.recordProcessing();
             scheduleStep(0);
+            return Math.max(sliceShares.countExtraSlices(inputLag), backlogQueue.countExtraSlices(partition, inputLag));
         }
-        return isAvailable;
-    }
 
-    @Override
-    public void chargeRestoreBudget(long byteCount) {
-        restoreBudget.charge(byteCount);
-    }
-
-    @Override
-    public boolean mayProcess(int partition) {
-        if (committer.isFull()) {
-            return false;
+        @Override
+        public boolean isClosing() {
+            return isClosing.getAsBoolean();
         }
-        boolean isWaiting = backlogQueue.isWaiting(partition);
-        if (isWaiting) {
-            scheduleStep(0);
-        }
-        return !isWaiting;
-    }
-
-    @Override
-    public int recordProcessing(int partition, long inputLag) {
-        restoreBudget.recordProcessing();
-        deferral.recordProcessing();
-        scheduleStep(0);
-        return Math.max(sliceShares.countExtraSlices(inputLag), backlogQueue.countExtraSlices(partition, inputLag));
-    }
-
-    @Override
-    public boolean isClosing() {
-        return isClosing.getAsBoolean();
     }
 }

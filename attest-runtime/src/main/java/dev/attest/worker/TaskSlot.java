@@ -1,12 +1,13 @@
 package dev.attest.worker;
 
+import dev.attest.runtime.Scheduling;
 import dev.attest.task.Task;
 
 /** A task and the loop that should step it. The control thread chooses; the current loop hands the task over. */
 final class TaskSlot {
     private final Task task;
     private volatile TaskLoop target;
-    private volatile TaskLoop host;
+    private volatile Scheduling host;
 
     TaskSlot(Task task, TaskLoop host) {
         this.task = task;
@@ -27,8 +28,8 @@ final class TaskSlot {
         wakeHost();
     }
 
-    void setHost(TaskLoop loop) {
-        host = loop;
+    void setHost(Scheduling newHost) {
+        host = newHost;
     }
 
     void wakeHost() {

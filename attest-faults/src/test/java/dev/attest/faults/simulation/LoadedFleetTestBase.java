@@ -26,11 +26,15 @@ abstract class LoadedFleetTestBase {
 
     /** Runs the workers under load for a minute. */
     void startWorkers(int workerCount, int standbyCount) {
+        startWorkers(workerCount, standbyCount, TASK_COUNT, 60_000);
+    }
+
+    void startWorkers(int workerCount, int standbyCount, int taskCount, long durationMs) {
         WorkerSettings settings = new WorkerSettings(
                 Workload.APPLICATION_ID, "", "", 1, standbyCount, 100, 1 << 20, 200, 1_000, 10_000, 3_600_000, 30_000);
         StoreOptions storeOptions = new StoreOptions(4 << 20, 20_000, 5_000, 64 << 20, 1, 0, 4, 512);
         Scenario scenario = new Scenario(
-                TASK_COUNT,
+                taskCount,
                 workerCount,
                 0,
                 settings,
@@ -51,7 +55,7 @@ abstract class LoadedFleetTestBase {
                 null);
         environment = new Environment(
                 scheduler, scenario, new SimulatedCluster(scheduler), new PaymentsWorkload(scheduler), recorder);
-        environment.cluster().createTopics(environment.getTopics(), TASK_COUNT, 1 << 20);
+        environment.cluster().createTopics(environment.getTopics(), taskCount, 1 << 20);
         recorder.addInvariant(event -> {
             if (event instanceof Event.Wiping wiping) {
                 wipes.add(wiping);
@@ -60,7 +64,7 @@ abstract class LoadedFleetTestBase {
         fleet = Fleet.start(environment);
         producer = new InputProducer(environment);
         producer.start(scenario.maxInputGapMs());
-        runFor(60_000);
+        runFor(durationMs);
     }
 
     long countCopies(PhaseName phase) {
