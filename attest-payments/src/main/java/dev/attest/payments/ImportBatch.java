@@ -45,6 +45,17 @@ public final class ImportBatch {
         Varints.writeLong(total.paymentCount(), buffer);
     }
 
+    /** Removes the entries, and keeps the memory. */
+    public void clear() {
+        buffer.position(1);
+        previousStampSeconds = 0;
+        maxStampMs = 0;
+    }
+
+    public boolean isEmpty() {
+        return buffer.position() == 1;
+    }
+
     public int getSizeBytes() {
         return buffer.position();
     }

@@ -98,7 +98,11 @@ final class FileImport {
 
     /** Checks every row without Kafka, and throws a {@link ConfigurationException} that lists the first errors. */
     void validateRows() throws IOException {
-        RowDecoder decoder = new RowDecoder((merchant, partition) -> new ImportBatch());
+        ImportBatch discarded = new ImportBatch();
+        RowDecoder decoder = new RowDecoder((merchant, partition) -> {
+            discarded.clear();
+            return discarded;
+        });
         List<String> errors = new ArrayList<>();
         try (RowReader reader = RowReader.open(file)) {
             try {

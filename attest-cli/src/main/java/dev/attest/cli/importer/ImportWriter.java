@@ -1,11 +1,14 @@
 package dev.attest.cli.importer;
 
 import dev.attest.payments.ImportBatch;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects rows in one batch per partition, and sends the batches to the import topic. */
 final class ImportWriter implements RowDecoder.Router {
-    private static final int MAX_BATCH_BYTES = 256 << 10;
+    /** With the row that exceeds it, a batch still fits in a buffer of 256 KiB. */
+    private static final int MAX_BATCH_BYTES = 255 << 10;
+
     private static final int MIN_BATCH_BYTES = 4 << 10;
     /** With thousands of partitions, small batches make the request rate the limit of an import. */
     private static final long BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -13,7 +16,7 @@ final class ImportWriter implements RowDecoder.Router {
     private final ImportSession session;
     private final Partitioner partitioner;
     private final @Nullable String partitionerMismatch;
-    private final @Nullable ImportBatch[] batches;
+    private final ImportBatch[] batches;
     private final int batchBytes;
 
     /**
@@ -26,6 +29,7 @@ final class ImportWriter implements RowDecoder.Router {
         this.partitioner = partitioner;
         this.partitionerMismatch = partitionerMismatch;
         batches = new ImportBatch[session.getPartitionCount()];
+        Arrays.setAll(batches, unused -> new ImportBatch());
         batchBytes =
                 (int) Math.max(MIN_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, BUFFER_BYTES / writerCount / batches.length));
     }
@@ -40,13 +44,10 @@ final class ImportWriter implements RowDecoder.Router {
                     Field.PARTITION + " is " + partition + "; expected 0 to " + (batches.length - 1));
         }
         int index = partition == null ? partitioner.selectPartition(merchant, batches.length) : partition.intValue();
-        ImportBatch batch = batches[index];
-        if (batch == null || batch.getSizeBytes() >= batchBytes) {
+        if (batches[index].getSizeBytes() >= batchBytes) {
             sendBatch(index);
-            batch = new ImportBatch();
-            batches[index] = batch;
         }
-        return batch;
+        return batches[index];
     }
 
     /** Returns once Kafka has confirmed every row so far. */
@@ -58,10 +59,9 @@ final class ImportWriter implements RowDecoder.Router {
     }
 
     private void sendBatch(int index) {
-        ImportBatch batch = batches[index];
-        batches[index] = null;
-        if (batch != null) {
-            session.sendBatch(index, batch);
+        if (!batches[index].isEmpty()) {
+            session.sendBatch(index, batches[index]);
+            batches[index].clear();
         }
     }
 }

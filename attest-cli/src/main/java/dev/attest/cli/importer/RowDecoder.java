@@ -5,10 +5,6 @@ import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import java.time.DateTimeException;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +22,6 @@ final class RowDecoder {
 
     private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
     private static final int MAX_QUOTED_LENGTH = 80;
-
-    private static final DateTimeFormatter DATE_TIME = new DateTimeFormatterBuilder()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .appendPattern("[XXX][X]")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
 
     private final Router router;
     private final long maxTimestampMs = System.currentTimeMillis() + MAX_CLOCK_SKEW_MS;
@@ -88,9 +78,7 @@ final class RowDecoder {
 
     private static long decodeDateTime(Map<Field, String> row) throws InvalidRowException {
         try {
-            return OffsetDateTime.parse(getValue(row, Field.TIMESTAMP).strip().replace(' ', 'T'), DATE_TIME)
-                    .toInstant()
-                    .toEpochMilli();
+            return Timestamps.parseEpochMs(getValue(row, Field.TIMESTAMP));
         } catch (DateTimeException | ArithmeticException e) {
             throw createError(
                     row,
