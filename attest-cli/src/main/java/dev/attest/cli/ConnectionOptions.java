@@ -16,21 +16,24 @@ import picocli.CommandLine.Option;
 
 /** The options that name a Kafka cluster and an application. They override the properties file. */
 public final class ConnectionOptions {
+    private static final String BOOTSTRAP_SERVER = "--bootstrap-server";
+    private static final String APPLICATION_ID = "--application-id";
+    private static final String CONFIG = "--config";
     private static final int CONNECT_TIMEOUT_MS = 15_000;
 
     @Option(
-            names = "--bootstrap-server",
+            names = BOOTSTRAP_SERVER,
             paramLabel = "HOST:PORT",
             description = "Brokers, separated by commas. Required unless --config sets bootstrap.servers.")
     @Nullable
     String bootstrapServers;
 
-    @Option(names = "--application-id", paramLabel = "ID", description = "Default: payments.")
+    @Option(names = APPLICATION_ID, paramLabel = "ID", description = "Default: payments.")
     @Nullable
     String applicationId;
 
     @Option(
-            names = "--config",
+            names = CONFIG,
             paramLabel = "FILE",
             description = "A properties file, for example with TLS and SASL settings.")
     @Nullable
@@ -39,9 +42,9 @@ public final class ConnectionOptions {
     /** Returns false if {@code name} is not one of these options. */
     public boolean setOption(String name, String value) {
         switch (name) {
-            case "--bootstrap-server" -> bootstrapServers = value;
-            case "--application-id" -> applicationId = value;
-            case "--config" -> configFile = Path.of(value);
+            case BOOTSTRAP_SERVER -> bootstrapServers = value;
+            case APPLICATION_ID -> applicationId = value;
+            case CONFIG -> configFile = Path.of(value);
             default -> {
                 return false;
             }

@@ -26,35 +26,38 @@ import picocli.CommandLine.Option;
         description =
                 "Runs one worker of the payments job in the foreground. SIGTERM hands its tasks over. With --http-port, serves /metrics, /live and /ready.")
 public final class PaymentsCommand implements Callable<Integer> {
+    private static final String STATE_DIRECTORY = "--state-directory";
+    private static final String THREADS = "--threads";
+    private static final String STANDBY_REPLICAS = "--standby-replicas";
+    private static final String NAME = "--name";
+    private static final String ZONE = "--zone";
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
     @Mixin
     JobOptions job = new JobOptions();
 
-    @Option(
-            names = "--state-directory",
-            paramLabel = "DIRECTORY",
-            description = "Required unless --config sets state.dir.")
+    @Option(names = STATE_DIRECTORY, paramLabel = "DIRECTORY", description = "Required unless --config sets state.dir.")
     @Nullable
     Path stateDirectory;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Processing threads. Default: 1.")
+    @Option(names = THREADS, paramLabel = "N", description = "Processing threads. Default: 1.")
     @Nullable
     Integer threadCount;
 
     @Option(
-            names = "--standby-replicas",
+            names = STANDBY_REPLICAS,
             paramLabel = "N",
             description = "Copies of each task on other workers. Default: 1.")
     @Nullable
     Integer standbyCount;
 
-    @Option(names = "--name", paramLabel = "NAME", description = "The worker's name in status output.")
+    @Option(names = NAME, paramLabel = "NAME", description = "The worker's name in status output.")
     @Nullable
     String workerName;
 
-    @Option(names = "--zone", paramLabel = "ZONE", description = "The worker's failure domain.")
+    @Option(names = ZONE, paramLabel = "ZONE", description = "The worker's failure domain.")
     @Nullable
     String zone;
 
@@ -87,11 +90,11 @@ public final class PaymentsCommand implements Callable<Integer> {
 
     private boolean setOption(String name, String value) {
         switch (name) {
-            case "--state-directory" -> stateDirectory = Path.of(value);
-            case "--threads" -> threadCount = Integer.valueOf(value);
-            case "--standby-replicas" -> standbyCount = Integer.valueOf(value);
-            case "--name" -> workerName = value;
-            case "--zone" -> zone = value;
+            case STATE_DIRECTORY -> stateDirectory = Path.of(value);
+            case THREADS -> threadCount = Integer.valueOf(value);
+            case STANDBY_REPLICAS -> standbyCount = Integer.valueOf(value);
+            case NAME -> workerName = value;
+            case ZONE -> zone = value;
             default -> {
                 return connection.setOption(name, value) || job.setOption(name, value) || http.setOption(name, value);
             }
