@@ -30,6 +30,7 @@ record AttestImport(Testbed testbed, Job job, Path launcher) {
             return ClusterAdmin.getResult(cluster.getAdmin().listTopics().names())
                     .contains(topic.name());
         });
+        ClusterAdmin.waitForLeaders(cluster.getAdmin(), topic.name(), topic.partitionCount());
         int senderCount = Math.max(1, testbed.getAllCores().size() / CORES_PER_SENDER);
         List<ChildProcess> senders = new ArrayList<>();
         for (int index = 0; index < senderCount; index++) {

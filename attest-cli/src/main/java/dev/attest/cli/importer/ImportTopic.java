@@ -50,6 +50,7 @@ record ImportTopic(Admin admin, String applicationId, TopicDescription descripti
 
     /** @param timeout how long the workers may make no progress */
     ImportSession openSession(ConnectionOptions connection, Duration timeout, PrintWriter output) {
+        ClusterAdmin.waitForLeaders(admin, description.name(), getPartitionCount());
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.PRODUCER);
         settings.putIfAbsent("compression.type", "lz4");
         // The markers and the totals rely on the order and the durability of confirmed writes.

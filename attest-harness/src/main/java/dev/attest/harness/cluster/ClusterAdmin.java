@@ -41,6 +41,11 @@ public final class ClusterAdmin {
                         "topic " + topic + " exists with " + existingCount + " partitions, not " + partitionCount, e);
             }
         }
+        waitForLeaders(admin, topic, partitionCount);
+    }
+
+    /** A new topic is listed at once, but a broker can take a minute to create the logs of thousands of partitions. */
+    public static void waitForLeaders(Admin admin, String topic, int partitionCount) {
         Map<TopicPartition, OffsetSpec> partitions = IntStream.range(0, partitionCount)
                 .boxed()
                 .collect(Collectors.toMap(index -> new TopicPartition(topic, index), index -> OffsetSpec.latest()));
