@@ -35,6 +35,14 @@ class StoredFormatTest {
     }
 
     @Test
+    void importMarkersOfVersionOneAreRead() {
+        String encoded = "01" + "0000000000000007" + "0000000000000100" + "ffffffffffffffff" + "8000000000000000";
+        List<ImportMarker> markers = List.of(new ImportMarker(7, 256), ImportMarker.createClosing(-1));
+        assertThat(ImportMarker.decodeMarkers(HEX.parseHex(encoded))).isEqualTo(markers);
+        assertThat(HEX.formatHex(ImportMarker.encodeMarkers(markers))).isEqualTo(encoded);
+    }
+
+    @Test
     void totalsKeepTheirEncoding() {
         assertThat(HEX.formatHex(TotalKeys.encodeKey("m1".getBytes(UTF_8), "EUR".getBytes(UTF_8))))
                 .isEqualTo("016d31455552");

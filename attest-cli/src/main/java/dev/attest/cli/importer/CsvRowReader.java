@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Iterator;
@@ -21,10 +22,13 @@ final class CsvRowReader implements RowReader {
     private static final int MAX_FIELD_LENGTH = 1 << 20;
 
     private final Path file;
-    private final Map<Field, Integer> columns = new EnumMap<>(Field.class);
+    /** The field of each column, or null if it is unknown. */
+    private final List<@Nullable Field> columns = new ArrayList<>();
+
+    private final RowDecoder validator = RowDecoder.createValidator();
     private @Nullable CsvReader<CsvRecord> reader;
     private Iterator<CsvRecord> records = Collections.emptyIterator();
-    private int columnCount;
+    private String separatorPattern = "";
     private long lineNumber = 1;
 
     CsvRowReader(Path file) {
@@ -40,14 +44,10 @@ final class CsvRowReader implements RowReader {
         if (values.isEmpty()) {
             return false;
         }
-        if (values.size() != columnCount) {
-            throw new InvalidRowException("the row has " + values.size() + " fields; the header has " + columnCount);
-        }
-        for (Map.Entry<Field, Integer> column : columns.entrySet()) {
-            String value = values.get(column.getValue());
-
-            if (!value.isEmpty()) {
-                row.put(column.getKey(), value);
+        mapValues(values, row);
+        for (String value : values) {
+            if (value.indexOf('\n') >= 0) {
+                checkMultilineValue(value);
             }
         }
         return true;
@@ -95,7 +95,7 @@ final class CsvRowReader implements RowReader {
                     .allowExtraFields(true)
                     .allowMissingFields(true)
                     .maxBufferSize(MAX_FIELD_LENGTH)
-                    .ofCsvRecord(file);
+                    .ofCsvRecord(RowReader.openContent(file));
             records = reader.iterator();
             List<String> names;
             try {
@@ -106,6 +106,7 @@ final class CsvRowReader implements RowReader {
             }
             if (names.stream().anyMatch(name -> Field.findByName(name) == Field.MERCHANT_ID)) {
                 mapColumns(names);
+                separatorPattern = Pattern.quote(String.valueOf(separator));
                 return;
             }
         }
@@ -114,12 +115,46 @@ final class CsvRowReader implements RowReader {
     }
 
     private void mapColumns(List<String> names) throws InvalidRowException {
-        columnCount = names.size();
-        for (int index = 0; index < columnCount; index++) {
-            Field field = Field.findByName(names.get(index));
-            if (field != null && columns.put(field, index) != null) {
+        for (String name : names) {
+            Field field = Field.findByName(name);
+            if (field != null && columns.contains(field)) {
                 throw new InvalidRowException("column " + field + " is repeated");
             }
+            columns.add(field);
+        }
+        if (!columns.contains(Field.PAYMENT_ID) && !columns.contains(Field.TOTAL_MINOR)) {
+            throw new InvalidRowException(
+                    "the header has neither a " + Field.PAYMENT_ID + " nor a " + Field.TOTAL_MINOR + " column");
+        }
+    }
+
+    private void mapValues(List<String> values, Map<Field, String> row) throws InvalidRowException {
+        if (values.size() != columns.size()) {
+            throw new InvalidRowException("the row has " + values.size() + " fields; the header has " + columns.size());
+        }
+        for (int index = 0; index < values.size(); index++) {
+            Field field = columns.get(index);
+            if (field != null && !values.get(index).isEmpty()) {
+                row.put(field, values.get(index));
+            }
+        }
+    }
+
+    /** After a stray quote, the parser takes the next rows, up to the end of the file, as text of that field. */
+    private void checkMultilineValue(String value) throws InvalidRowException {
+        if (value.lines().skip(1).anyMatch(this::isValidRow)) {
+            throw new InvalidRowException("a quoted field includes later rows; expected a closing quote before them");
+        }
+    }
+
+    private boolean isValidRow(String line) {
+        Map<Field, String> row = new EnumMap<>(Field.class);
+        try {
+            mapValues(List.of(line.split(separatorPattern, -1)), row);
+            validator.decodeRow(row);
+            return true;
+        } catch (InvalidRowException e) {
+            return false;
         }
     }
 

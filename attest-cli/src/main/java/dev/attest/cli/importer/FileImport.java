@@ -1,9 +1,10 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
-import dev.attest.payments.ImportBatch;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -11,9 +12,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.zip.ZipException;
 
 /** One pass over one file, which sends or only validates its rows. */
 final class FileImport {
@@ -90,6 +93,8 @@ final class FileImport {
                 throw new ConfigurationException(describeError(reader, e)
                         + "\nThe rows before this line were sent. Importing them again changes nothing.");
             }
+        } catch (EOFException | ZipException | UncheckedIOException e) {
+            throw createReadError(e);
         }
         sender.flushBatches();
         resumePoint.writeRowCount(rowCount);
@@ -98,11 +103,7 @@ final class FileImport {
 
     /** Checks every row without Kafka, and throws a {@link ConfigurationException} that lists the first errors. */
     void validateRows() throws IOException {
-        ImportBatch discarded = new ImportBatch();
-        RowDecoder decoder = new RowDecoder((merchant, partition) -> {
-            discarded.clear();
-            return discarded;
-        });
+        RowDecoder decoder = RowDecoder.createValidator();
         List<String> errors = new ArrayList<>();
         try (RowReader reader = RowReader.open(file)) {
             try {
@@ -117,6 +118,8 @@ final class FileImport {
             } catch (InvalidRowException e) {
                 errors.add(describeError(reader, e));
             }
+        } catch (EOFException | ZipException | UncheckedIOException e) {
+            throw createReadError(e);
         }
         if (!errors.isEmpty()) {
             throw new ConfigurationException(String.join("\n", errors));
@@ -133,6 +136,11 @@ final class FileImport {
         }
         isFirstRow = false;
         return hasRow;
+    }
+
+    private ConfigurationException createReadError(Exception error) {
+        return new ConfigurationException(
+                file + " is truncated or unreadable: " + Objects.requireNonNullElse(error.getCause(), error), error);
     }
 
     private String describeError(RowReader reader, InvalidRowException error) {

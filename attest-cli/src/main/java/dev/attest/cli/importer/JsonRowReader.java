@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ final class JsonRowReader implements RowReader {
     private long lineNumber;
 
     JsonRowReader(Path file) throws IOException {
-        parser = JSON.createParser(Files.newInputStream(file));
+        parser = JSON.createParser(RowReader.openContent(file));
     }
 
     @Override

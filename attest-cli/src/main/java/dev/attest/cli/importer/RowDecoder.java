@@ -32,6 +32,15 @@ final class RowDecoder {
         this.router = router;
     }
 
+    /** Returns a decoder that discards the rows. */
+    static RowDecoder createValidator() {
+        ImportBatch discarded = new ImportBatch();
+        return new RowDecoder((merchant, partition) -> {
+            discarded.clear();
+            return discarded;
+        });
+    }
+
     void decodeRow(Map<Field, String> row) throws InvalidRowException {
         byte[] merchant = decodeId(row, Field.MERCHANT_ID);
         Long partition = row.containsKey(Field.PARTITION) ? decodeInteger(row, Field.PARTITION, 0) : null;

@@ -2,16 +2,31 @@ package dev.attest.cli.importer;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
+import java.util.zip.GZIPInputStream;
 
 /** Reads the rows of a file as text fields. */
 interface RowReader extends Closeable {
-    /** Opens a CSV file if the name ends with .csv or .tsv, and otherwise a JSON Lines file. */
+    /** Opens a CSV file if the name ends with .csv or .tsv, before any .gz, and otherwise a JSON Lines file. */
     static RowReader open(Path file) throws IOException {
-        String name = file.toString().toLowerCase(Locale.ROOT);
-        return name.endsWith(".csv") || name.endsWith(".tsv") ? new CsvRowReader(file) : new JsonRowReader(file);
+        return file.toString().matches("(?is).*\\.[ct]sv(\\.gz)?") ? new CsvRowReader(file) : new JsonRowReader(file);
+    }
+
+    /** Decompresses the file if its name ends with .gz. */
+    static InputStream openContent(Path file) throws IOException {
+        InputStream input = Files.newInputStream(file);
+        try {
+            return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
+                    ? new GZIPInputStream(input, 64 << 10)
+                    : input;
+        } catch (IOException e) {
+            input.close();
+            throw e;
+        }
     }
 
     /**

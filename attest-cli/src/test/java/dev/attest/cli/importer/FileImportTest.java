@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Total;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -14,8 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -108,6 +111,36 @@ class FileImportTest {
                         "line 5: merchant_id is not valid UTF-8",
                         "line 6: payment_id is \" a\"; expected no padding",
                         "line 7: payment_id is \"1.23457E+15\"");
+    }
+
+    @Test
+    void strayQuoteDoesNotHideLaterRows() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), """
+                merchant_id,payment_id,timestamp_ms,note
+                m,a,1700000000000,"two lines
+                with,four,other,fields"
+                m,b,1700000000000,"unclosed
+                m,c,1700000000000,
+                """);
+        assertThatThrownBy(() -> sendFile(file, null))
+                .hasMessageContaining("line 4: a quoted field includes later rows");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.csv.gz", "a.jsonl.GZ"})
+    void gzipFileIsReadUnlessItIsTruncated(String name) throws IOException {
+        Path file = directory.resolve(name);
+        try (OutputStream compressed = new GZIPOutputStream(Files.newOutputStream(file))) {
+            compressed.write((name.contains("csv") ? CSV.replace('@', ',') : JSON).getBytes(UTF_8));
+        }
+        sendFile(file, null);
+        assertThat(output.toString()).contains("sent 2 payment IDs and 1 totals");
+
+        byte[] content = Files.readAllBytes(file);
+        for (int length = 0; length < content.length; length++) {
+            Files.write(file, Arrays.copyOf(content, length));
+            assertThatThrownBy(() -> sendFile(file, null)).hasMessageContaining(name + " is truncated");
+        }
     }
 
     @Test
