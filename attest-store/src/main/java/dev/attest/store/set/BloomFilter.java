@@ -13,9 +13,10 @@ import java.util.Arrays;
  * holds 63 lines.
  *
  * <p>Memory can hold just the first {@link #getWordCount} words of each line: every word that is left out saves an eighth
- * of the memory and multiplies the false positive rate, 0.09% with all words, by about 2.4.
+ * of the memory and multiplies the false positive rate, 0.09% with all words, by about 2.4. With a fractional count, that
+ * share of the lines has one more word.
  */
-final class BloomFilter {
+final class BloomFilter implements FilterBuilder {
     static final int WORDS_PER_LINE = 8;
     static final int LINE_BYTES = 8 * WORDS_PER_LINE;
     static final int LINES_PER_BLOCK = BlockFile.PAYLOAD_BYTES / LINE_BYTES;
@@ -26,21 +27,35 @@ final class BloomFilter {
     private static final int ENTRIES_PER_LINE = 32;
 
     private final int lineCount;
-    private final int wordCount;
+    private final double wordCount;
+    private final int minWordCount;
+    /** The first lines, which have one word more than {@link #minWordCount}. */
+    private final int longLineCount;
+
     private final long[] words;
 
-    private BloomFilter(int lineCount, int wordCount) {
+    private BloomFilter(int lineCount, double wordCount) {
         this.lineCount = lineCount;
         this.wordCount = wordCount;
-        words = new long[Math.multiplyExact(lineCount, wordCount)];
+        minWordCount = (int) wordCount;
+        longLineCount = (int) (lineCount * (wordCount - minWordCount));
+        words = new long[Math.multiplyExact(lineCount, minWordCount) + longLineCount];
     }
 
     static BloomFilter forEntryCount(long entryCount) {
-        return new BloomFilter(Math.toIntExact(entryCount / ENTRIES_PER_LINE + 1), WORDS_PER_LINE);
+        return new BloomFilter(computeLineCount(entryCount), WORDS_PER_LINE);
+    }
+
+    static BloomFilter forOneBlock() {
+        return new BloomFilter(LINES_PER_BLOCK, WORDS_PER_LINE);
+    }
+
+    static int computeLineCount(long entryCount) {
+        return Math.toIntExact(entryCount / ENTRIES_PER_LINE + 1);
     }
 
     /** Reads the first {@code wordCount} words of each line of a run's filter. */
-    static BloomFilter readFrom(BlockFile file, RunLayout layout, int wordCount) {
+    static BloomFilter readFrom(BlockFile file, RunLayout layout, double wordCount) {
         BloomFilter filter = new BloomFilter(layout.filterLineCount(), wordCount);
         long firstBlock = layout.dataBlockCount();
         file.scanBlocks(
@@ -67,12 +82,18 @@ final class BloomFilter {
         return (hash * 0x9E3779B97F4A7C15L) >>> 16;
     }
 
-    int getLineCount() {
+    @Override
+    public int getLineCount() {
         return lineCount;
     }
 
-    int getWordCount() {
+    double getWordCount() {
         return wordCount;
+    }
+
+    /** Returns the number of words that every line has. */
+    int getMinWordCount() {
+        return minWordCount;
     }
 
     long[] getWords() {
@@ -81,12 +102,25 @@ final class BloomFilter {
 
     /** Returns the index in {@link #getWords} of the line of {@code hash}. */
     int getOffset(long hash) {
-        return getLine(hash, lineCount) * wordCount;
+        return getLineOffset(getLine(hash, lineCount));
+    }
+
+    private int getLineOffset(int line) {
+        return line * minWordCount + Math.min(line, longLineCount);
+    }
+
+    private int getLineLength(int line) {
+        return minWordCount + (line < longLineCount ? 1 : 0);
     }
 
     /** Adds to a filter that has all words. */
-    void addHash(long hash) {
-        int offset = getOffset(hash);
+    @Override
+    public void addHash(long hash) {
+        addToLine(getLine(hash, lineCount), hash);
+    }
+
+    void addToLine(int line, long hash) {
+        int offset = line * WORDS_PER_LINE;
         long selector = getSelector(hash);
         for (int word = 0; word < WORDS_PER_LINE; word++) {
             words[offset + word] |= 1L << (selector >>> (SELECTOR_BITS_PER_WORD * word));
@@ -97,21 +131,25 @@ final class BloomFilter {
         int offset = getOffset(hash);
         long selector = getSelector(hash);
         long result = 1;
-        for (int word = 0; word < wordCount; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
+        int lineLength = getLineLength(getLine(hash, lineCount));
+        for (int word = 0; word < lineLength; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
             result &= words[offset + word] >>> selector;
         }
         return result != 0;
     }
 
     /** Returns a filter with the first {@code newWordCount} words of each line. */
-    BloomFilter truncateLines(int newWordCount) {
+    BloomFilter truncateLines(double newWordCount) {
         BloomFilter result = new BloomFilter(lineCount, newWordCount);
-        result.copyLines(words, words.length, wordCount, 0);
+        for (int line = 0; line < lineCount; line++) {
+            result.copyLine(words, getLineOffset(line), line);
+        }
         return result;
     }
 
     /** Writes a filter that has all words, from a block boundary. */
-    void writeTo(BlockFileWriter output) {
+    @Override
+    public void writeTo(BlockFileWriter output) {
         byte[] block = new byte[BlockFile.PAYLOAD_BYTES];
         for (int offset = 0; offset < words.length; offset += LINES_PER_BLOCK * WORDS_PER_LINE) {
             int blockWordCount = Math.min(LINES_PER_BLOCK * WORDS_PER_LINE, words.length - offset);
@@ -128,19 +166,18 @@ final class BloomFilter {
         for (int start = 0; start < source.limit(); start += BlockFile.BLOCK_BYTES / 8, firstLine += LINES_PER_BLOCK) {
             int blockWordCount = Math.min(LINES_PER_BLOCK, lineCount - firstLine) * WORDS_PER_LINE;
             if (wordCount == WORDS_PER_LINE) {
-                source.get(start, words, firstLine * wordCount, blockWordCount);
+                source.get(start, words, firstLine * WORDS_PER_LINE, blockWordCount);
             } else {
                 source.get(start, lines, 0, blockWordCount);
-                copyLines(lines, blockWordCount, WORDS_PER_LINE, firstLine);
+                for (int line = 0; line * WORDS_PER_LINE < blockWordCount; line++) {
+                    copyLine(lines, line * WORDS_PER_LINE, firstLine + line);
+                }
             }
         }
     }
 
-    /** Copies the leading words of each line in the first {@code length} words of {@code source}. */
-    private void copyLines(long[] source, int length, int sourceWordCount, int firstLine) {
-        for (int start = 0, end = firstLine * wordCount; start < length; start += sourceWordCount, end += wordCount) {
-            System.arraycopy(source, start, words, end, wordCount);
-        }
+    private void copyLine(long[] source, int sourceOffset, int line) {
+        System.arraycopy(source, sourceOffset, words, getLineOffset(line), getLineLength(line));
     }
 
     private static LongBuffer wrapWords(byte[] array) {
@@ -150,7 +187,7 @@ final class BloomFilter {
     }
 
     /** Ascends with the hash prefix, so that a run fills its filter sequentially. */
-    private static int getLine(long hash, int lineCount) {
+    static int getLine(long hash, int lineCount) {
         return (int) (((hash >>> 32) * lineCount) >>> 32);
     }
 }

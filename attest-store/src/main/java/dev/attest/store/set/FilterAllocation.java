@@ -12,23 +12,35 @@ final class FilterAllocation {
     /** Filters grow only with this much to spare, so that a small change of demand does not reload them. */
     private static final double GROWTH_MARGIN = 1.03;
 
+    /** One word of a large run can exceed the rest of the set's share. */
+    private static final int STEPS_PER_WORD = 8;
+    /** A part of a later word saves too few reads to repay copying the filter at each step. */
+    private static final int DIVIDED_WORD_COUNT = 3;
+
     private final MemoryAccount memory;
+    private final long maxFilterBytes;
     private List<Run> runs = List.of();
-    private int[] wordCounts = {};
+    private double[] wordCounts = {};
     private long demandBytes;
+    /** The part of the demand that {@code maxFilterBytes} allows. */
+    private long usableBytes;
+
     private long allocatedBytes;
     /** The memory that allows one more word in some run. */
     private double nextBytes = Double.POSITIVE_INFINITY;
 
-    FilterAllocation(MemoryAccount memory) {
+    FilterAllocation(MemoryAccount memory, long maxFilterBytes) {
+        this.maxFilterBytes = maxFilterBytes;
         this.memory = memory;
     }
 
     void setRuns(List<Run> newRuns) {
         runs = newRuns;
         long newDemandBytes = 0;
+        usableBytes = 0;
         for (Run run : runs) {
             newDemandBytes += BloomFilter.WORDS_PER_LINE * getBytesPerWord(run);
+            usableBytes += getMaxWordCount(run) * getBytesPerWord(run);
         }
         memory.addElasticDemand(newDemandBytes - demandBytes);
         demandBytes = newDemandBytes;
@@ -46,34 +58,38 @@ final class FilterAllocation {
     }
 
     /** Returns the number of words per line that the filter of {@code run} may have in memory. */
-    int getWordCount(Run run) {
-        return allocatedBytes == demandBytes ? BloomFilter.WORDS_PER_LINE : wordCounts[runs.indexOf(run)];
+    double getWordCount(Run run) {
+        return allocatedBytes == usableBytes ? getMaxWordCount(run) : wordCounts[runs.indexOf(run)];
     }
 
     private void allocateWords(double limitBytes) {
-        wordCounts = new int[runs.size()];
-        allocatedBytes = limitBytes >= demandBytes * GROWTH_MARGIN ? demandBytes : 0;
+        wordCounts = new double[runs.size()];
+        allocatedBytes = limitBytes >= usableBytes * GROWTH_MARGIN ? usableBytes : 0;
         nextBytes = Double.POSITIVE_INFINITY;
         // The memory that the next word of each run takes for each read that it saves.
         double[] costs = new double[runs.size()];
         Arrays.setAll(costs, index -> getBytesPerWord(runs.get(index)));
-        while (allocatedBytes < demandBytes) {
+        while (allocatedBytes < usableBytes) {
             int cheapest = 0;
             for (int index = 1; index < costs.length; index++) {
                 cheapest = costs[index] < costs[cheapest] ? index : cheapest;
             }
             Run run = runs.get(cheapest);
-            long byteCount = allocatedBytes + getBytesPerWord(run);
-            int loadedCount = run.getFilterWordCount();
+            int stepCount = wordCounts[cheapest] < DIVIDED_WORD_COUNT ? STEPS_PER_WORD : 1;
+            long byteCount = allocatedBytes + getBytesPerWord(run) / stepCount;
+            double loadedCount = run.getFilterWordCount();
             boolean needsReload = loadedCount > 0 && wordCounts[cheapest] >= loadedCount;
             if (byteCount * (needsReload ? GROWTH_MARGIN : 1) > limitBytes) {
                 nextBytes = byteCount * GROWTH_MARGIN;
                 return;
             }
             allocatedBytes = byteCount;
-            boolean isWhole = ++wordCounts[cheapest] == BloomFilter.WORDS_PER_LINE;
-            costs[cheapest] =
-                    isWhole ? Double.POSITIVE_INFINITY : costs[cheapest] / BloomFilter.FALSE_POSITIVE_RATE_PER_WORD;
+            wordCounts[cheapest] += 1.0 / stepCount;
+            if (wordCounts[cheapest] == getMaxWordCount(run)) {
+                costs[cheapest] = Double.POSITIVE_INFINITY;
+            } else if (wordCounts[cheapest] % 1 == 0) {
+                costs[cheapest] /= BloomFilter.FALSE_POSITIVE_RATE_PER_WORD;
+            }
         }
     }
 
@@ -81,6 +97,10 @@ final class FilterAllocation {
         for (Run run : runs) {
             run.truncateFilter(getWordCount(run));
         }
+    }
+
+    private int getMaxWordCount(Run run) {
+        return (int) Math.max(1, Math.min(BloomFilter.WORDS_PER_LINE, maxFilterBytes / getBytesPerWord(run)));
     }
 
     private static long getBytesPerWord(Run run) {

@@ -1,5 +1,7 @@
 package dev.attest.store.set;
 
+import java.util.Arrays;
+
 /**
  * Tests a chunk of hashes against filters. Each step is a short loop without a branch on filter content, and the loads
  * have a loop of their own, so that the processor overlaps as many cache misses as it can.
@@ -33,6 +35,26 @@ final class FilterProbe {
 
     /** Returns the number of hashes of the chunk that {@code filter} may contain. */
     int testFilter(BloomFilter filter) {
+        int count = size;
+        if (filter.getMinWordCount() > 0) {
+            count = testCommonWords(filter);
+        } else {
+            Arrays.setAll(survivors, index -> index);
+        }
+        return filter.getWordCount() > filter.getMinWordCount() ? testWholeLines(filter, count) : count;
+    }
+
+    private int testWholeLines(BloomFilter filter, int survivorCount) {
+        int count = 0;
+        for (int position = 0; position < survivorCount; position++) {
+            int index = survivors[position];
+            survivors[count] = index;
+            count += filter.mayContain(hashes[start + index]) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private int testCommonWords(BloomFilter filter) {
         long[] words = filter.getWords();
         for (int index = 0; index < size; index++) {
             offsets[index] = filter.getOffset(hashes[start + index]);
@@ -46,7 +68,7 @@ final class FilterProbe {
             count += (int) (firstWords[index] >>> selectors[index]) & 1;
         }
         // Arrays are not aligned to cache lines, so a later word can be another miss; few hashes get that far.
-        for (int word = 1; word < filter.getWordCount() && count > 0; word++) {
+        for (int word = 1; word < filter.getMinWordCount() && count > 0; word++) {
             count = testWord(words, word, count);
         }
         return count;

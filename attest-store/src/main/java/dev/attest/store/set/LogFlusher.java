@@ -25,7 +25,8 @@ final class LogFlusher {
                 Math.max(expiryFloor, log.getMinStamp()),
                 log.getMaxStamp(),
                 log.getTally(),
-                log.getKeys().getKeyCount());
+                log.getKeys().getKeyCount(),
+                BloomFilter.forEntryCount(log.getEntryCount()));
         LogFlusher flusher = new LogFlusher(log, writer, expiryFloor);
         LogSorter sorter = new LogSorter(log);
         while (sorter.sortNextPartition()) {

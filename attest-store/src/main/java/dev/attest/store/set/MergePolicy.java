@@ -13,6 +13,9 @@ import java.util.TreeMap;
  * generation becomes one run, with one filter, and is deleted when that stamp expires. The newest generation is merged by
  * size tiers, so the number of runs stays logarithmic however many entries share one stream time.
  *
+ * <p>While the filters do not fit the memory, each run adds reads to a lookup, so older generations are merged with each other
+ * too (journal/large-state.md).
+ *
  * @param maxEntryCount bounds the filter that a merge builds in memory
  */
 record MergePolicy(int fanIn, long maxEntryCount) {
@@ -23,20 +26,42 @@ record MergePolicy(int fanIn, long maxEntryCount) {
     /** A run of an older generation is rewritten only to absorb at least this fraction of its size. */
     private static final int MAX_SIZE_RATIO = 64;
 
+    /** Below this share of the filter memory, reads for false positives cost more than rewriting every generation. */
+    private static final double MIN_FILTER_SHARE = 0.5;
+    /** Generations are rewritten only to absorb at least this fraction of their size. */
+    private static final int MAX_GENERATION_SIZE_RATIO = 16;
+
+    private static final long MAX_RUN_ENTRY_COUNT = 1 << 28;
+
     static MergePolicy forOptions(StoreOptions options) {
         return new MergePolicy(
                 Math.min(MAX_INPUT_COUNT, options.mergeFanIn()),
-                Math.max(2 * SMALL_RUN_ENTRY_COUNT, Math.min(1 << 28, options.memoryBudgetBytes() / 32)));
+                Math.max(2 * SMALL_RUN_ENTRY_COUNT, Math.min(MAX_RUN_ENTRY_COUNT, options.memoryBudgetBytes() / 32)));
+    }
+
+    /** Bounds one filter in memory, which exists twice while its size changes: twice that of {@code maxEntryCount}. */
+    long getMaxFilterBytes() {
+        return 2L * BloomFilter.LINE_BYTES * BloomFilter.computeLineCount(maxEntryCount);
     }
 
     /**
-     * Returns at least two runs, or none.
+     * Returns the inputs of the merge that is due, or none.
      *
      * @param lastFlushedStamp the highest stamp of the last flush; an import can keep adding to an older generation
      * @param isComplete false during a rebuild, which has no lookups to speed up and so merges as little as possible
+     * @param filterShare the memory for the filters of the running tasks, divided by their size
      */
-    List<Run> selectRuns(List<Run> runs, long windowSeconds, long lastFlushedStamp, boolean isComplete) {
-        long generationSeconds = windowSeconds / GENERATIONS_PER_WINDOW + 1;
+    List<Run> selectRuns(
+            List<Run> runs, SetState state, long lastFlushedStamp, boolean isComplete, double filterShare) {
+        List<Run> inputs = selectWithinGenerations(runs, state.windowSeconds(), lastFlushedStamp, isComplete);
+        return inputs.isEmpty() && isComplete
+                ? selectAcrossGenerations(runs, state, lastFlushedStamp, filterShare)
+                : inputs;
+    }
+
+    private List<Run> selectWithinGenerations(
+            List<Run> runs, long windowSeconds, long lastFlushedStamp, boolean isComplete) {
+        long generationSeconds = getGenerationSeconds(windowSeconds);
         TreeMap<Long, List<Run>> generations = new TreeMap<>();
         List<Run> smallRuns = new ArrayList<>();
         for (Run run : runs.stream()
@@ -65,6 +90,60 @@ record MergePolicy(int fanIn, long maxEntryCount) {
             }
         }
         return List.of();
+    }
+
+    /**
+     * Returns consecutive runs of finished generations if {@code filterShare} is low, or one run with many expired
+     * entries, or none.
+     */
+    private List<Run> selectAcrossGenerations(
+            List<Run> runs, SetState state, long lastFlushedStamp, double filterShare) {
+        long generationSeconds = getGenerationSeconds(state.windowSeconds());
+        boolean isShort = filterShare < MIN_FILTER_SHARE;
+        if (isShort) {
+            long maxStamp = runs.stream()
+                    .mapToLong(run -> run.getLayout().maxStamp())
+                    .max()
+                    .orElse(0);
+            List<Run> finished = runs.stream()
+                    .filter(run -> {
+                        long generation = run.getLayout().maxStamp() / generationSeconds;
+                        return generation != maxStamp / generationSeconds
+                                && generation != Math.floorDiv(lastFlushedStamp, generationSeconds);
+                    })
+                    .sorted(Comparator.comparingLong(run -> -run.getLayout().maxStamp()))
+                    .toList();
+            double entryLimit = maxEntryCount / Math.max(filterShare, 1.0 / BloomFilter.WORDS_PER_LINE);
+            List<Run> inputs = selectConsecutive(finished, Math.min(MAX_RUN_ENTRY_COUNT, (long) entryLimit));
+            if (!inputs.isEmpty()) {
+                return inputs;
+            }
+        }
+        long minKeptStamp = state.expiryFloor() - state.windowSeconds() / (isShort ? 4 : 2);
+        return runs.stream()
+                .filter(run -> run.getEntryCount() >= SMALL_RUN_ENTRY_COUNT
+                        && run.getLayout().minStamp() < minKeptStamp)
+                .limit(1)
+                .toList();
+    }
+
+    private static List<Run> selectConsecutive(List<Run> runs, long entryLimit) {
+        for (int start = 0; start < runs.size(); start++) {
+            LongSummaryStatistics sizes = new LongSummaryStatistics();
+            int end = start;
+            while (end < Math.min(runs.size(), start + MAX_INPUT_COUNT)
+                    && sizes.getSum() + runs.get(end).getEntryCount() <= entryLimit) {
+                sizes.accept(runs.get(end++).getEntryCount());
+            }
+            if (end > start && (sizes.getSum() - sizes.getMax()) * MAX_GENERATION_SIZE_RATIO >= sizes.getMax()) {
+                return runs.subList(start, end);
+            }
+        }
+        return List.of();
+    }
+
+    private static long getGenerationSeconds(long windowSeconds) {
+        return windowSeconds / GENERATIONS_PER_WINDOW + 1;
     }
 
     /**

@@ -46,13 +46,13 @@ final class Run {
         return filter;
     }
 
-    int getFilterWordCount() {
+    double getFilterWordCount() {
         BloomFilter current = filter;
         return current == null ? 0 : current.getWordCount();
     }
 
     /** Keeps at least {@code wordCount} words of each filter line in memory. Waits for another thread's load. */
-    void loadFilter(int wordCount) {
+    void loadFilter(double wordCount) {
         synchronized (filterLock) {
             if (getFilterWordCount() < wordCount) {
                 filter = BloomFilter.readFrom(file, layout, wordCount);
@@ -61,7 +61,7 @@ final class Run {
     }
 
     /** Keeps at most {@code wordCount} words of each filter line in memory. */
-    void truncateFilter(int wordCount) {
+    void truncateFilter(double wordCount) {
         BloomFilter current = filter;
         if (current != null && current.getWordCount() > wordCount) {
             filter = wordCount == 0 ? null : current.truncateLines(wordCount);

@@ -36,8 +36,13 @@ final class RunMerger {
         }
     }
 
-    /** {@code runs} must have a stamp of at least {@code expiryFloor}. */
-    static Run mergeRuns(List<Run> runs, PairHasher hasher, long expiryFloor, JobContext context) {
+    /**
+     * {@code runs} must have a stamp of at least {@code expiryFloor}.
+     *
+     * @param maxResidentEntryCount above this, the filter is built on disk, and the result has none in memory
+     */
+    static Run mergeRuns(
+            List<Run> runs, PairHasher hasher, long expiryFloor, long maxResidentEntryCount, JobContext context) {
         List<RunCursor> cursors = new ArrayList<>();
         long minStamp = SetState.MAX_STAMP;
         long maxStamp = 0;
@@ -46,12 +51,16 @@ final class RunMerger {
             minStamp = Math.min(minStamp, run.getLayout().minStamp());
             maxStamp = Math.max(maxStamp, run.getLayout().maxStamp());
         }
+        Tally tally = RunSet.sumTallies(runs);
         RunWriter writer = new RunWriter(
                 context.createFile(),
                 Math.max(expiryFloor, minStamp),
                 maxStamp,
-                RunSet.sumTallies(runs),
-                countKeys(cursors));
+                tally,
+                countKeys(cursors),
+                tally.count() <= maxResidentEntryCount
+                        ? BloomFilter.forEntryCount(tally.count())
+                        : new SpilledFilter(tally.count(), context.createFile()));
         return new RunMerger(cursors, writer, expiryFloor).writeRun();
     }
 

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class RunSet {
     private static final int SEQUENTIAL_BLOCKS_PER_RANDOM_READ = 4;
 
-    private record FilterLoad(Run run, int wordCount) {}
+    private record FilterLoad(Run run, double wordCount) {}
 
     private final MemoryAccount memory;
+    private final MergePolicy policy;
     private final FilterAllocation filters;
     private List<Run> runs = List.of();
     /** The entries that no run holds: expired, replaced by a newer stamp, or inserted before a rebuild began. */
@@ -33,9 +34,10 @@ final class RunSet {
 
     private boolean wasComplete;
 
-    RunSet(MemoryAccount memory) {
+    RunSet(MemoryAccount memory, MergePolicy policy) {
+        this.policy = policy;
         this.memory = memory;
-        filters = new FilterAllocation(memory);
+        filters = new FilterAllocation(memory, policy.getMaxFilterBytes());
     }
 
     void readFrom(ByteReader input, List<BlockFile> files) {
@@ -115,7 +117,7 @@ final class RunSet {
 
     /** Returns the expiry that is due, or else the merge, or null. */
     @Nullable
-    TableJob prepareMerge(SetState flushed, MergePolicy policy, PairHasher hasher, boolean isComplete) {
+    TableJob prepareMerge(SetState flushed, PairHasher hasher, boolean isComplete) {
         isIdle &= isComplete == wasComplete;
         wasComplete = isComplete;
         if (isIdle) {
@@ -128,14 +130,15 @@ final class RunSet {
         if (!expired.isEmpty()) {
             return new RunJob(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
         }
-        List<Run> inputs = policy.selectRuns(runs, flushed.windowSeconds(), lastFlushedStamp, isComplete);
+        List<Run> inputs =
+                policy.selectRuns(runs, flushed, lastFlushedStamp, isComplete, memory.getActiveElasticShare());
         if (inputs.isEmpty()) {
             isIdle = true;
             return null;
         }
         return new RunJob(
                 inputs.stream().mapToLong(run -> run.getFile().getLength()).sum(),
-                context -> RunMerger.mergeRuns(inputs, hasher, expiryFloor, context),
+                context -> RunMerger.mergeRuns(inputs, hasher, expiryFloor, policy.maxEntryCount(), context),
                 output -> replaceRuns(inputs, output, sumTallies(inputs)));
     }
 

@@ -16,7 +16,7 @@ final class RunWriter {
     private final BlockFileWriter output;
     private final EntryFormat format;
     private final long maxStamp;
-    private final BloomFilter filter;
+    private final FilterBuilder filter;
     private final KeyDictionary keys;
     private final ByteWriter index = new ByteWriter(64);
     private final byte[] block = new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES];
@@ -35,13 +35,14 @@ final class RunWriter {
     private int inlineKeyLength;
 
     /** The caller writes or subtracts each entry of {@code input}, and adds the hashes of those that it writes. */
-    RunWriter(BlockFileWriter output, long minStamp, long maxStamp, Tally input, int maxKeyCount) {
+    RunWriter(
+            BlockFileWriter output, long minStamp, long maxStamp, Tally input, int maxKeyCount, FilterBuilder filter) {
         int keyBits = Math.min(EntryFormat.MAX_KEY_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(maxKeyCount));
         this.output = output;
         this.keys = new KeyDictionary(Math.min(maxKeyCount, (1 << keyBits) - 1));
         this.format = EntryFormat.forRange(minStamp, maxStamp, keyBits);
         this.maxStamp = maxStamp;
-        this.filter = BloomFilter.forEntryCount(input.count());
+        this.filter = filter;
         entryCount = input.count();
         digest = input.digest();
     }
@@ -136,7 +137,7 @@ final class RunWriter {
         }
     }
 
-    /** Completes and syncs the file, which must have an entry. The result has its whole filter in memory. */
+    /** Completes and syncs the file, which must have an entry. The result keeps a filter that was built in memory. */
     Run finishRun() {
         endBlock();
         int dataBlockCount = index.getLength() / 4;
@@ -159,7 +160,7 @@ final class RunWriter {
                 filter.getLineCount(),
                 keys.getKeyCount(),
                 dictionary.getLength());
-        return new Run(output.finish(), layout, filter);
+        return new Run(output.finish(), layout, filter instanceof BloomFilter resident ? resident : null);
     }
 
     /** Returns whether the entry encoded at {@link #blockLength} differs from the last one only in its stamp. */

@@ -24,7 +24,6 @@ final class SetTable implements WindowedSetTable {
     private final String subject;
     private final PairHasher hasher;
     private final FileSystem fileSystem;
-    private final MergePolicy mergePolicy;
     private final RunSet runs;
     private Memtable memtable;
     private @Nullable Memtable frozenMemtable;
@@ -44,8 +43,7 @@ final class SetTable implements WindowedSetTable {
         this.hasher = hasher;
         this.fileSystem = fileSystem;
         subject = "windowed set " + context.name();
-        mergePolicy = MergePolicy.forOptions(context.options());
-        runs = new RunSet(context.indexMemory());
+        runs = new RunSet(context.indexMemory(), MergePolicy.forOptions(context.options()));
         memtable = new Memtable(hasher);
     }
 
@@ -187,7 +185,7 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable TableJob prepareMerge(boolean isComplete) {
-        return runs.prepareMerge(flushedState, mergePolicy, hasher, isComplete);
+        return runs.prepareMerge(flushedState, hasher, isComplete);
     }
 
     @Override

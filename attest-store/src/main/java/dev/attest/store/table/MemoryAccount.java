@@ -58,6 +58,11 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.getElasticShare(priority);
     }
 
+    /** Returns the {@link #getElasticShare} of the active accounts, whatever the priority of this one. */
+    public double getActiveElasticShare() {
+        return pool.getElasticShare(Priority.ACTIVE);
+    }
+
     /** Returns the bytes to release until the pool is within its limit or this account within its fair share. */
     public synchronized long getExcessBytes() {
         return Math.max(0, Math.min(pool.getUsedBytes() - pool.getLimitBytes(), usedBytes - pool.getFairShareBytes()));

@@ -47,8 +47,13 @@ class SetCollisionTest {
     @Test
     void aRunWithUnsortedCollisionsIsSearchedWhole() {
         PairBatch pairs = createPairs(new PairHasher(0), 4000);
-        RunWriter writer =
-                new RunWriter(new SetFixture(100).createFile(), 0, 0, new Tally(pairs.getSize(), 0), keyCount);
+        RunWriter writer = new RunWriter(
+                new SetFixture(100).createFile(),
+                0,
+                0,
+                new Tally(pairs.getSize(), 0),
+                keyCount,
+                BloomFilter.forOneBlock());
         for (int index = 0; index < pairs.getSize(); index++) {
             int keyCode = writer.assignKeyCode(0, pairs.getKey(index), 0, pairs.getKey(index).length);
             writer.writeEntry(

@@ -157,6 +157,7 @@ final class SetFixture implements JobContext {
             indexMemory.close();
         }
         indexMemory = indexPool.openAccount();
+        indexMemory.setPriority(MemoryAccount.Priority.ACTIVE);
         return new TableContext("seen", options, indexMemory, new MemoryPool(0).openAccount());
     }
 }

@@ -160,7 +160,43 @@ class SetScaleTest {
         fixture.fileSystem.readCount = 0;
 
         assertThat(countFound(idCount, idCount + 10_000, 1)).isZero();
-        assertThat(fixture.fileSystem.readCount).isBetween(1400L, 1900L);
+        // The large run gets 2.25 words, which pass 13.6% of the lookups.
+        assertThat(fixture.fileSystem.readCount).isBetween(1200L, 1600L);
+    }
+
+    @Test
+    void aFifthOfTheFilterMemoryCostsLessThanOneReadPerLookup() {
+        fillWithShortFilterMemory();
+        fixture.restart();
+        fixture.runMaintenance();
+        fixture.table.verifyContent();
+        assertThat(countFound(idCount - 120 * 3000, idCount, 100)).isEqualTo(3600);
+        fixture.fileSystem.readCount = 0;
+
+        assertThat(countFound(idCount, idCount + 10_000, 1)).isZero();
+        // With one run per generation, these lookups read about 30,000 blocks.
+        assertThat(fixture.fileSystem.readCount).isLessThan(6000);
+        assertThat(fixture.getDiskBytes()).isLessThan(30L * 128 * 3000);
+        assertThat(fixture.fileSystem.writtenBytes).isLessThan(12 * 26 * idCount);
+    }
+
+    @Test
+    void mergedGenerationsDropTheirExpiredEntriesWithoutNewInput() {
+        fillWithShortFilterMemory();
+        long diskBytes = fixture.getDiskBytes();
+        streamTime += WINDOW * 6 / 10;
+        fixture.commit(streamTime);
+        fixture.checkpoint();
+
+        assertThat(fixture.getDiskBytes()).isLessThan(diskBytes / 2);
+        assertThat(countFound(idCount - 100_000, idCount, 100)).isEqualTo(1000);
+        fixture.table.verifyContent();
+    }
+
+    /** The filters need 800,000 bytes, and a merge builds one of at most 100,000 entries in memory. */
+    private void fillWithShortFilterMemory() {
+        fixture = new SetFixture(WINDOW, PairHasher.FULL, StoreOptions.forMemoryBudget(32 * 100_000), 170_000);
+        addBatches(256, 3000, batch -> batch * WINDOW / 128);
     }
 
     private void addBatches(int batchCount, int batchSize, IntToLongFunction stampOfBatch) {
