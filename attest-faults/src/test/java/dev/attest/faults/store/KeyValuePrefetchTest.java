@@ -6,10 +6,12 @@ import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.WriteBuffer;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +36,41 @@ class KeyValuePrefetchTest {
                 process.drainBackgroundWork();
             }
         }
+    }
+
+    /** The run has about 160 pages with 1.4 MB in all, of which the budget holds the indexes and few filters. */
+    @Test
+    void aStoreWhoseFiltersDoNotFitReadsOneBlockPerKey() {
+        int keyCount = 650_000;
+        SimulatedDisk disk = new SimulatedDisk(1);
+        try (StoreProcess process = new StoreProcess(disk.mount(), StoreOptions.forMemoryBudget(1 << 30), 0)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS);
+            for (int index = 0; index < keyCount; index++) {
+                buffer.getKeyValueStore("totals").put(createKey(index), createKey(index + 1));
+            }
+            StoreLifecycleTest.commit(process.store, buffer);
+            process.drainBackgroundWork();
+        }
+        try (StoreProcess process = new StoreProcess(disk.mount(), StoreOptions.forMemoryBudget(512 << 10), 0)) {
+            KeyValueBuffer store =
+                    process.store.openWriteBuffer(ModelState.DEFINITIONS).getKeyValueStore("totals");
+            long readCount = 0;
+            for (int group = 0; group < 5; group++) {
+                long startCount = process.fileSystem.getOperationCount();
+                int[] indexes = random.ints(500, 0, keyCount).toArray();
+                Arrays.stream(indexes).forEach(index -> store.prefetch(createKey(index)));
+                Arrays.stream(indexes)
+                        .forEach(
+                                index -> assertThat(store.get(createKey(index))).isEqualTo(createKey(index + 1)));
+                readCount = process.fileSystem.getOperationCount() - startCount;
+            }
+            assertThat(readCount).isBetween(450L, 510L);
+            assertThat(store.get(ModelState.encode("merchant-5000x"))).isNull();
+        }
+    }
+
+    private static byte[] createKey(int index) {
+        return ModelState.encode("merchant-" + index);
     }
 
     private void readAndChangeKeys(KeyValueBuffer store) {

@@ -2,6 +2,7 @@ package dev.attest.store.kv;
 
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class KeyLookup {
     final byte[] key;
     private final long keyHash;
     private final List<RunReader> readers;
+    private final List<Runnable> pageOffers = new ArrayList<>(0);
     private boolean isDecided;
     private byte @Nullable [] value;
 
@@ -30,8 +32,8 @@ final class KeyLookup {
     void searchRuns() {
         byte[] buffer = BLOCKS.get();
         for (RunReader reader : readers) {
-            Run.Page page = reader.findPage(key, buffer);
-            if (page.filter().mayContain(keyHash)) {
+            Run.Page page = findPage(reader, buffer);
+            if (page.mayContain(keyHash)) {
                 int chunkIndex = page.chunks().findPart(key);
                 if (page.chunks().getLength(chunkIndex) > MAX_CHUNK_BYTES) {
                     return;
@@ -52,6 +54,24 @@ final class KeyLookup {
     /** Returns null for an absent or deleted key. */
     byte @Nullable [] getValue() {
         return value;
+    }
+
+    /** Offers the pages that the search has read to their caches. Must not overlap with any search. */
+    void offerPages() {
+        pageOffers.forEach(Runnable::run);
+    }
+
+    private Run.Page findPage(RunReader reader, byte[] buffer) {
+        int pageIndex = reader.getRun().getTopIndex().findPart(key);
+        Run.Page cached = reader.getPageInMemory(pageIndex);
+        if (cached != null) {
+            return cached;
+        }
+        Run.Page page = reader.getRun().readPage(pageIndex, buffer);
+        if (reader.getCache().canGrow(pageIndex)) {
+            pageOffers.add(() -> reader.getCache().offerPage(pageIndex, page));
+        }
+        return page;
     }
 
     private boolean searchChunk(ByteReader chunk) {

@@ -10,8 +10,24 @@ import org.jspecify.annotations.Nullable;
  * chunks, holds their filter and index. The top index of all pages ends the file. Indexes load on first use.
  */
 final class Run {
-    /** The filter and the index of consecutive chunks. */
-    record Page(WordFilter filter, RangeIndex chunks) {}
+    /** The filter and the index of consecutive chunks. A cached page can lack its filter. */
+    record Page(@Nullable WordFilter filter, RangeIndex chunks) {
+        boolean hasFilter() {
+            return filter != null;
+        }
+
+        boolean mayContain(long keyHash) {
+            return filter == null || filter.mayContain(keyHash);
+        }
+
+        long getFilterBytes() {
+            return filter == null ? 0 : filter.getMemoryBytes();
+        }
+
+        Page withoutFilter() {
+            return new Page(null, chunks);
+        }
+    }
 
     private final BlockFile file;
     private final int topIndexBytes;

@@ -44,16 +44,30 @@ final class RunList {
 
     void insertRun(int index, Run run) {
         pageBudget.updateDemand(run.getPageBytes());
-        readers.add(index, new RunReader(run, () -> computeCachedShare(run)));
+        readers.add(index, new RunReader(run, () -> computeCacheBytes(run)));
     }
 
-    /** Newer runs come first: every lookup passes them, and they are the smaller ones. */
-    private double computeCachedShare(Run run) {
+    /**
+     * Newer runs come first: every lookup passes them, and they are the smaller ones. The indexes of the oldest run save as
+     * many reads as the pages of another, so they come before the pages of any run that has more of them.
+     */
+    private double computeCacheBytes(Run run) {
         double byteCount = pageBudget.getLimitBytes();
-        for (int index = 0; !readers.get(index).getRun().equals(run); index++) {
-            byteCount -= (double) readers.get(index).getRun().getPageBytes();
+        Run oldest = readers.get(readers.size() - 1).getRun();
+        double oldestIndexBytes = Math.floor(PageCache.TYPICAL_INDEX_SHARE * oldest.getPageBytes());
+        double reservedBytes = 0;
+        for (int index = 0; index < readers.size() - 1; index++) {
+            Run newer = readers.get(index).getRun();
+            if (reservedBytes == 0 && newer.getPageBytes() > oldestIndexBytes) {
+                reservedBytes = Math.min(byteCount, oldestIndexBytes);
+                byteCount -= reservedBytes;
+            }
+            if (newer.equals(run)) {
+                return byteCount;
+            }
+            byteCount = Math.max(0, byteCount - newer.getPageBytes());
         }
-        return byteCount / Math.max(1, run.getPageBytes());
+        return byteCount + reservedBytes;
     }
 
     byte @Nullable [] findValue(byte[] key, long keyHash) {
@@ -91,6 +105,7 @@ final class RunList {
         }
         fileSystem.runReads(lookups.size(), index -> lookups.get(index).searchRuns());
         for (KeyLookup lookup : lookups) {
+            lookup.offerPages();
             if (lookup.isDecided()) {
                 consumer.accept(lookup.key, lookup.getValue());
             }
@@ -109,7 +124,7 @@ final class RunList {
     void trimPages() {
         pageBudget.updateDemand(0);
         if (pageBudget.isShort()) {
-            readers.forEach(RunReader::trimPages);
+            readers.forEach(reader -> reader.getCache().trimPages());
         }
     }
 

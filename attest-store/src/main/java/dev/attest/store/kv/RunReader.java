@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class RunReader extends EntryCursor {
     static final long ABSENT = -1;
 
+    /** With fewer pages, the searches of one batch would read the same ones again and again. */
+    private static final int MIN_PAGES_FOR_PARALLEL_LOAD = 128;
+
     private final Run run;
-    private final DoubleSupplier cachedShare;
-    private Run.@Nullable Page[] cachedPages = new Run.Page[0];
-    private int cachedPageCount;
+    private final PageCache cache;
 
     private Run.@Nullable Page page;
     private int pageIndex = -1;
@@ -32,10 +33,10 @@ final class RunReader extends EntryCursor {
 
     private int seekPosition;
 
-    /** {@code cachedShare} returns the share of the pages that fits the memory budget. */
-    RunReader(Run run, DoubleSupplier cachedShare) {
+    /** {@code cacheBytes} returns the memory for the pages. */
+    RunReader(Run run, DoubleSupplier cacheBytes) {
         this.run = run;
-        this.cachedShare = cachedShare;
+        cache = new PageCache(run, cacheBytes);
     }
 
     Run getRun() {
@@ -44,7 +45,7 @@ final class RunReader extends EntryCursor {
 
     /** Moves to the entry of {@code key}, or returns false if the run has none. */
     boolean findEntry(byte[] key, long keyHash) {
-        if (!selectPage(run.getTopIndex().findPart(key)).filter().mayContain(keyHash)) {
+        if (!selectPage(run.getTopIndex().findPart(key)).mayContain(keyHash)) {
             return false;
         }
         seekInPage(key);
@@ -53,24 +54,27 @@ final class RunReader extends EntryCursor {
 
     /**
      * Returns {@link #ABSENT} if a filter in memory excludes {@code key}. Otherwise returns a number that identifies the
-     * chunk, or the page that does not fit the memory, which a search reads first.
+     * chunk, or the page that is not in memory, which a search reads first.
      */
     long locateKey(byte[] key, long keyHash) {
         int index = run.getTopIndex().findPart(key);
-        if (getPageInMemory(index) == null && !canCachePage()) {
+        if (getPageInMemory(index) == null
+                && (run.getTopIndex().getCount() >= MIN_PAGES_FOR_PARALLEL_LOAD || !cache.canGrow(index))) {
             return (long) index << 32;
         }
         Run.Page selected = selectPage(index);
-        return selected.filter().mayContain(keyHash)
+        return selected.mayContain(keyHash)
                 ? ((long) index << 32) + selected.chunks().findPart(key) + 1
                 : ABSENT;
     }
 
-    /** Returns the page of {@code key}, and does not change this reader. A read can overwrite {@code buffer}. */
-    Run.Page findPage(byte[] key, byte[] buffer) {
-        int index = run.getTopIndex().findPart(key);
-        Run.Page found = getPageInMemory(index);
-        return found != null ? found : run.readPage(index, buffer);
+    /** Returns null if the page has to be read. Does not change this reader. */
+    Run.@Nullable Page getPageInMemory(int index) {
+        return index == pageIndex ? page : cache.canGrow(index) ? null : cache.getPage(index);
+    }
+
+    PageCache getCache() {
+        return cache;
     }
 
     /** Moves before the first entry at or above {@code key}. */
@@ -96,35 +100,12 @@ final class RunReader extends EntryCursor {
         return setEntry(chunk.readBytes(keyLength), Entries.readValue(chunk, valueTag));
     }
 
-    /** Drops the cached pages if they exceed their share by a quarter. */
-    void trimPages() {
-        if (cachedPageCount > 0 && cachedPageCount > 1.25 * cachedShare.getAsDouble() * cachedPages.length) {
-            cachedPages = new Run.Page[0];
-            cachedPageCount = 0;
-        }
-    }
-
-    private Run.@Nullable Page getPageInMemory(int index) {
-        return index == pageIndex ? page : cachedPages.length == 0 ? null : cachedPages[index];
-    }
-
-    private boolean canCachePage() {
-        return cachedPageCount + 1
-                <= cachedShare.getAsDouble() * run.getTopIndex().getCount();
-    }
-
     private Run.Page selectPage(int index) {
         if (index != pageIndex) {
             Run.Page selected = getPageInMemory(index);
             if (selected == null) {
                 selected = run.readPage(index, Bytes.EMPTY);
-                if (canCachePage()) {
-                    if (cachedPages.length == 0) {
-                        cachedPages = new Run.Page[run.getTopIndex().getCount()];
-                    }
-                    cachedPages[index] = selected;
-                    cachedPageCount++;
-                }
+                cache.offerPage(index, selected);
             }
             page = selected;
             pageIndex = index;
