@@ -100,6 +100,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public long getTaskChangePosition() {
+        return visible.getTaskChangePosition();
+    }
+
+    @Override
     public List<Logged<ControlRecord.Beacon>> getRecentBeacons() {
         return visible.getRecentBeacons();
     }

@@ -34,6 +34,7 @@ public final class ControlState implements ControlView {
     private volatile List<Logged<Beacon>> beacons = List.of();
     private volatile @Nullable String readError;
     private volatile long position;
+    private volatile long taskChangePosition;
 
     /** Applies {@code batch}, then reports each partition that it changed. */
     public void apply(Cursor.Batch batch, IntConsumer onTaskChanged) {
@@ -49,6 +50,9 @@ public final class ControlState implements ControlView {
         }
         readError = errorsByKey.isEmpty() ? null : errorsByKey.get(errorsByKey.firstKey());
         position = batch.next().offset();
+        if (!changedPartitions.isEmpty()) {
+            taskChangePosition = position;
+        }
         changedPartitions.forEach(onTaskChanged::accept);
     }
 
@@ -120,6 +124,11 @@ public final class ControlState implements ControlView {
     @Override
     public TaskControl getTask(int partition) {
         return tasks.getOrDefault(partition, TaskControl.EMPTY);
+    }
+
+    @Override
+    public long getTaskChangePosition() {
+        return taskChangePosition;
     }
 
     @Override

@@ -10,6 +10,9 @@ public interface ControlView {
     /** Returns the same instance until a record changes the task. */
     TaskControl getTask(int partition);
 
+    /** Returns the position after the last batch that changed a task. */
+    long getTaskChangePosition();
+
     /** Returns the last few beacons, oldest first. */
     List<Logged<ControlRecord.Beacon>> getRecentBeacons();
 

@@ -147,7 +147,7 @@ final class Coordinator {
     }
 
     private long countChanges() {
-        return detector.getChangeCount() + context.control().getPosition();
+        return detector.getChangeCount() + context.control().getTaskChangePosition();
     }
 
     private ClusterState createState(boolean isBalanceDue, long nowMs) {

@@ -120,6 +120,11 @@ final class OperatorSession implements AutoCloseable {
         }
 
         @Override
+        public long getTaskChangePosition() {
+            return control.getTaskChangePosition();
+        }
+
+        @Override
         public List<Logged<ControlRecord.Beacon>> getRecentBeacons() {
             return control.getRecentBeacons();
         }

@@ -142,7 +142,12 @@ final class ClusterInspector {
 
     private static NavigableMap<String, TopicState> createStates(
             MetadataResponse metadata, Map<String, Map<String, String>> settings) {
-        Map<Integer, Node> brokers = metadata.brokersById();
+        // MetadataResponse.brokersById would also convert every partition.
+        Map<Integer, Node> brokers = new HashMap<>();
+        metadata.data()
+                .brokers()
+                .forEach(broker -> brokers.put(
+                        broker.nodeId(), new Node(broker.nodeId(), broker.host(), broker.port(), broker.rack())));
         Map<List<Integer>, List<Node>> brokersByIds = new HashMap<>();
         Function<List<Integer>, List<Node>> findBrokers = ids -> ids.stream()
                 .map(id -> brokers.containsKey(id) ? brokers.get(id) : new Node(id, "", -1))

@@ -51,13 +51,14 @@ final class Provisioner {
                             .toList());
         }
         requireSafe(cluster);
-        TopicState template = (outputs.isEmpty() ? inputs : outputs).get(0);
-        List<NewTopic> missing = new InternalTopics(
-                        config, topics, inputs.get(0).getPartitionCount(), template)
-                .listAll().stream()
-                        .filter(topic -> !cluster.topics().containsKey(topic.name()))
-                        .toList();
-        if (!missing.isEmpty()) {
+        if (!cluster.topics().keySet().containsAll(topics.listAll())) {
+            TopicState template = (outputs.isEmpty() ? inputs : outputs).get(0);
+            List<NewTopic> missing = new InternalTopics(
+                            config, topics, inputs.get(0).getPartitionCount(), template)
+                    .listAll().stream()
+                            .filter(topic -> !cluster.topics().containsKey(topic.name()))
+                            .toList();
+
             try (Admin admin = adminFactory.get()) {
                 cluster.topics().putAll(createTopics(admin, missing));
             }
