@@ -44,6 +44,7 @@ final class FailureDetector {
     private long lastJoinMs = Long.MIN_VALUE / 2;
     private long lastOutageMs = Long.MIN_VALUE / 2;
     private long changeCount;
+    private long timeoutExtensionMs;
 
     /** No timeout that starts after an outage ends before this time. */
     private long reconnectDeadlineMs = Long.MIN_VALUE;
@@ -54,6 +55,11 @@ final class FailureDetector {
         this.selfStartMs = selfStartMs;
         intervalMs = settings.heartbeatIntervalMs();
         timeoutMs = settings.failureTimeoutMs();
+    }
+
+    /** Adds {@code extensionMs} to the timeout of each worker that has sent a heartbeat, until the next call. */
+    void setTimeoutExtensionMs(long extensionMs) {
+        timeoutExtensionMs = extensionMs;
     }
 
     Collection<Peer> getPeers() {
@@ -192,10 +198,11 @@ final class FailureDetector {
         echoReadMs = nowMs;
         nextDeadlineMs = Long.MAX_VALUE;
         for (Peer peer : peers.values()) {
-            if (peer.deadlineMs <= sentMs) {
+            long deadlineMs = peer.deadlineMs + (peer.heartbeat == null ? 0 : timeoutExtensionMs);
+            if (deadlineMs <= sentMs) {
                 markDead(peer, nowMs, "no heartbeat for " + timeoutMs + " ms");
             } else if (!peer.isDead) {
-                nextDeadlineMs = Math.min(nextDeadlineMs, peer.deadlineMs);
+                nextDeadlineMs = Math.min(nextDeadlineMs, deadlineMs);
             }
         }
         peers.values().removeIf(peer -> peer.isDead && nowMs - peer.deathMs > DEAD_RETENTION_MS);

@@ -13,12 +13,14 @@ public final class PlacementActor implements Actor, AutoCloseable {
                 sender.getStartMs(),
                 context.settings(),
                 context.clock().getMonotonicMs());
+        final FirstStart firstStart = new FirstStart(context, detector);
         final LoadTracker loads = new LoadTracker(context.taskCount());
         final FormerOwners formerOwners = new FormerOwners(context, detector);
         final Coordinator coordinator = new Coordinator(context, detector, loads, formerOwners);
         final HeartbeatReader reader = new HeartbeatReader(context, sender::requestDetails);
 
         long step(long nowMs) {
+            firstStart.updateIfDue(nowMs);
             boolean hasBacklog = reader.read(heartbeat -> {
                 detector.onHeartbeat(heartbeat, nowMs);
                 loads.onHeartbeat(heartbeat);

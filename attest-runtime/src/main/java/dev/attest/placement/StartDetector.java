@@ -37,8 +37,10 @@ final class StartDetector {
         }
         if (namedPeers.isEmpty()) {
             int threadCount = Math.max(1, livePeers.size()) * context.settings().threadCount();
-            int quietFactor =
-                    1 + livePeers.size() / WORKERS_PER_TIMEOUT + context.taskCount() / threadCount / TASKS_PER_TIMEOUT;
+            int tasksPerThread = Math.max(1, context.taskCount() / threadCount);
+            // With few tasks per thread, further workers would take few of them.
+            int quietFactor = Math.min(
+                    tasksPerThread, 1 + livePeers.size() / WORKERS_PER_TIMEOUT + tasksPerThread / TASKS_PER_TIMEOUT);
             return quietMs < quietFactor * timeoutMs ? Start.AWAITING_DISKS : Start.COMPLETE;
         }
         // One worker that restarts in a running cluster must not delay the failover of another.

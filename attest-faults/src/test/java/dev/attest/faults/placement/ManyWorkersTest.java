@@ -2,13 +2,61 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Run it with {@code -Dattest.placement.workers=1000} for the full size, which takes about a minute. */
 class ManyWorkersTest {
     private static final int WORKER_COUNT = Integer.getInteger("attest.placement.workers", 250);
+    private static final int EARLY_WORKER_COUNT =
+            Integer.getInteger("attest.placement.earlyWorkers", WORKER_COUNT / 10);
     private static final int TASK_COUNT = 2048 * WORKER_COUNT / 1000;
+
+    /** Workers that share cores miss heartbeats while they read the first placement and acquire their tasks. */
+    @Test
+    void firstStartToleratesPausedWorkers() {
+        ModelApplication application = new ModelApplication(1, TASK_COUNT, 1);
+        application.cluster.setLeaders(partition -> partition % 12);
+        application.acquisitionMs = 3_000;
+        for (int i = 0; i < WORKER_COUNT; i++) {
+            application.scheduler.schedule(application.scheduler.getRandom().nextInt(3_000), application::startWorker);
+        }
+        application.scheduler.runFor(3_000);
+        long placedMs = application.waitUntil(() -> application.placementCount > 0);
+
+        for (ModelWorker worker : application.listLiveWorkers().subList(WORKER_COUNT * 9 / 10, WORKER_COUNT)) {
+            int delayMs = application.scheduler.getRandom().nextInt(2_000);
+            application.scheduler.schedule(delayMs, () -> worker.setPaused(true));
+            application.scheduler.schedule(delayMs + 1_500, () -> worker.setPaused(false));
+        }
+        long runningMs = placedMs + application.waitUntilRunning();
+        long settledMs = runningMs
+                + application.waitUntil(() ->
+                        application.isRunning() && application.hasAllStandbys() && application.getMaxTaskCount() <= 3);
+
+        System.out.printf(
+                "placed after %d ms, running after %d ms, settled after %d ms; %d owner changes%n",
+                placedMs, runningMs, settledMs, application.ownerChangeCount);
+        assertThat(application.ownerChangeCount).isEqualTo(TASK_COUNT);
+        assertThat(placedMs).isLessThan(3_000);
+        application.scheduler.runFor(500);
+        application.findOrdinaryWorker().kill();
+        assertThat(application.waitUntilRunning()).isLessThan(1_300 + application.acquisitionMs);
+    }
+
+    @Test
+    void firstStartReplacesKilledWorker() {
+        ModelApplication application = new ModelApplication(1, 8, 1);
+        for (int i = 0; i < 4; i++) {
+            application.startWorker();
+        }
+        application.waitUntil(() -> application.placementCount >= 8);
+
+        application.findOrdinaryWorker().kill();
+
+        assertThat(application.waitUntilRunning()).isLessThan(5_500);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 12})
@@ -16,13 +64,13 @@ class ManyWorkersTest {
         ModelApplication application = new ModelApplication(1, TASK_COUNT, 1);
         application.cluster.setLeaders(partition -> partition % brokerCount);
         application.acquisitionMs = Integer.getInteger("attest.placement.acquisitionMs", 0);
-        // A tenth of the workers starts early and gets all tasks, which is the worst case for the later ones.
-        for (int i = 0; i < WORKER_COUNT / 10; i++) {
+        // The early workers get all tasks, which is the worst case for the later ones.
+        for (int i = 0; i < EARLY_WORKER_COUNT; i++) {
             application.startWorker();
         }
         application.waitUntilRunning();
         application.resetCounters();
-        for (int i = WORKER_COUNT / 10; i < WORKER_COUNT; i++) {
+        for (int i = EARLY_WORKER_COUNT; i < WORKER_COUNT; i++) {
             application.scheduler.schedule(application.scheduler.getRandom().nextInt(3_000), application::startWorker);
         }
         application.scheduler.runFor(3_000);

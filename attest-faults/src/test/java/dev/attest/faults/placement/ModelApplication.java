@@ -118,17 +118,21 @@ final class ModelApplication {
     }
 
     ModelWorker startWorker() {
-        return startProcess(createId(), new TreeMap<>());
+        return startWorkerInZone("");
+    }
+
+    ModelWorker startWorkerInZone(String zone) {
+        return startProcess(createId(), new TreeMap<>(), zone);
     }
 
     /** Starts a process with the directory ID and the disk contents of {@code worker}. */
     ModelWorker startSuccessor(ModelWorker worker) {
-        return startProcess(worker.id.directoryId(), new TreeMap<>(worker.disk));
+        return startProcess(worker.id.directoryId(), new TreeMap<>(worker.disk), worker.settings.zone());
     }
 
-    private ModelWorker startProcess(UUID directoryId, SortedMap<Integer, Long> disk) {
+    private ModelWorker startProcess(UUID directoryId, SortedMap<Integer, Long> disk, String zone) {
         WorkerSettings settings =
-                new WorkerSettings("app", "", "", 1, standbyCount, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
+                new WorkerSettings("app", "", zone, 1, standbyCount, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
         ModelWorker worker = new ModelWorker(this, new WorkerId(directoryId, createId()), disk, settings);
         workers.put(worker.id, worker);
         return worker;

@@ -54,6 +54,7 @@ final class ModelWorker extends Loop {
 
     final WorkerId id;
     final SimulatedLog log;
+    final WorkerSettings settings;
 
     /** The changelog offset of each partition with complete state; a restarted worker shares it. */
     final SortedMap<Integer, Long> disk;
@@ -67,7 +68,7 @@ final class ModelWorker extends Loop {
 
     private final ModelApplication application;
     private final Scheduler scheduler;
-    private final WorkerSettings settings;
+
     private final ControlReader control;
     private final ControlWriter writer;
     private final SortedMap<Integer, Copy> copies = new TreeMap<>();
