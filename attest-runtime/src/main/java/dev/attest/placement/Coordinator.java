@@ -38,6 +38,9 @@ final class Coordinator {
     /** If this many workers begin to leave within a failure timeout, more are likely to follow. */
     private static final int MIN_GROUP_STOP_COUNT = 3;
 
+    /** A sole worker plans this much less often, because no change of phase can move a task. */
+    private static final int SOLE_WORKER_INTERVAL_FACTOR = 8;
+
     private static final int WARM_UP_GROWTH = 8;
 
     private record Ownership(@Nullable WorkerId owner, List<Logged<ControlRecord.Claim>> claims) {}
@@ -114,7 +117,9 @@ final class Coordinator {
             }
         }
         // A plan costs time in proportion to the tasks; this interval keeps planning to a small share of a core.
-        nextPlanMs = nowMs + 5 + context.taskCount() / 40;
+        boolean isIdleAndAlone =
+                state.members().size() == 1 && plan.placements().isEmpty();
+        nextPlanMs = nowMs + (5L + context.taskCount() / 40) * (isIdleAndAlone ? SOLE_WORKER_INTERVAL_FACTOR : 1);
         return (plannedChangeCount == countChanges() ? nextBalanceMs : nextPlanMs) - nowMs;
     }
 

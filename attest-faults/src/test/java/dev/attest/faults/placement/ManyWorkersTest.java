@@ -41,8 +41,11 @@ class ManyWorkersTest {
         assertThat(application.ownerChangeCount).isEqualTo(TASK_COUNT);
         assertThat(placedMs).isLessThan(3_000);
         application.scheduler.runFor(500);
-        application.findOrdinaryWorker().kill();
-        assertThat(application.waitUntilRunning()).isLessThan(1_300 + application.acquisitionMs);
+        ModelWorker victim = application.findOrdinaryWorker();
+        victim.kill();
+        assertThat(application.waitUntil(() -> application.listTasks(victim).isEmpty()))
+                .as("the failure timeout is no longer extended")
+                .isLessThan(1_150);
     }
 
     @Test
