@@ -44,20 +44,31 @@ class ConnectionFaultIT {
     @AutoClose
     static Log log;
 
+    /** Has its own client ID, because a resumed broker answers an earlier test's requests of {@link #log} late. */
+    @AutoClose
+    static Log appender;
+
     @AutoClose
     private final LogReader reader = log.openReader(LogReader.Purpose.CHANGELOG);
 
     @BeforeAll
-    static void openLog(@TempDir Path directory) {
+    static void openLogs(@TempDir Path directory) {
         brokers = ProxiedCluster.start(directory, 3, BrokerOptions.createForTests());
         brokers.cluster().createTopic("app-in", PARTITIONS.size());
         brokers.cluster().createTopic("app-out", PARTITIONS.size());
-        log = KafkaLog.open(
+        log = openLog("app");
+        appender = openLog("appender");
+    }
+
+    private static Log openLog(String clientId) {
+        return KafkaLog.open(
                 AttestConfig.of(Map.of(
                         AttestConfig.BOOTSTRAP_SERVERS,
                         brokers.cluster().getBootstrapServers(),
                         AttestConfig.APPLICATION_ID,
                         TOPICS.applicationId(),
+                        "client.id",
+                        clientId,
                         "request.timeout.ms",
                         600_000)),
                 TOPICS);
@@ -67,9 +78,12 @@ class ConnectionFaultIT {
     void appendWhoseResponseIsLostIsNotRepeated() {
         TopicPartition partition = TOPICS.getHeartbeat();
         long previousOffset = append(partition);
-        try (ProxyRule rule =
-                brokers.proxy().addRule(Action.DROP_RESPONSE, request -> request.apiKey() == ApiKeys.PRODUCE, 1)) {
-            assertThat(log.append(partition, null, new byte[1])).failsWithin(TIMEOUT);
+        try (ProxyRule rule = brokers.proxy()
+                .addRule(
+                        Action.DROP_RESPONSE,
+                        request -> request.isFrom("appender") && request.apiKey() == ApiKeys.PRODUCE,
+                        1)) {
+            assertThat(appender.append(partition, null, new byte[1])).failsWithin(TIMEOUT);
             assertThat(rule.getMatchCount()).isOne();
         }
         assertThat(append(partition)).isLessThanOrEqualTo(previousOffset + 2);
