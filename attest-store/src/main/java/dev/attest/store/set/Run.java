@@ -14,6 +14,15 @@ final class Run {
     private static final ThreadLocal<byte[]> BLOCK =
             ThreadLocal.withInitial(() -> new byte[BlockFile.PAYLOAD_BYTES + EntryFormat.PADDING_BYTES]);
 
+    /**
+     * A filter exists twice while its size changes, and all tasks follow the same share. So that this cannot exhaust the
+     * heap, only one filter above this length grows at a time, and one shrinks.
+     */
+    private static final int LARGE_FILTER_LENGTH = (4 << 20) / Long.BYTES;
+
+    private static final Object GROWTH_LOCK = new Object();
+    private static final Object TRUNCATION_LOCK = new Object();
+
     private final BlockFile file;
     private final RunLayout layout;
     private final EntryFormat format;
@@ -53,6 +62,21 @@ final class Run {
 
     /** Keeps at least {@code wordCount} words of each filter line in memory. Waits for another thread's load. */
     void loadFilter(double wordCount) {
+        BloomFilter current = filter;
+        if (current != null && isLarge(current)) {
+            synchronized (GROWTH_LOCK) {
+                readFilter(wordCount);
+            }
+        } else {
+            readFilter(wordCount);
+        }
+    }
+
+    private static boolean isLarge(BloomFilter filter) {
+        return filter.getWords().length > LARGE_FILTER_LENGTH;
+    }
+
+    private void readFilter(double wordCount) {
         synchronized (filterLock) {
             if (getFilterWordCount() < wordCount) {
                 filter = BloomFilter.readFrom(file, layout, wordCount);
@@ -64,7 +88,9 @@ final class Run {
     void truncateFilter(double wordCount) {
         BloomFilter current = filter;
         if (current != null && current.getWordCount() > wordCount) {
-            filter = wordCount == 0 ? null : current.truncateLines(wordCount);
+            synchronized (isLarge(current) ? TRUNCATION_LOCK : current) {
+                filter = wordCount == 0 ? null : current.truncateLines(wordCount);
+            }
         }
     }
 
