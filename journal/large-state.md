@@ -33,11 +33,45 @@ Versions ran alternately on one state, which grows a little with each run.
 - Pages had the same share as filters. At 5 GB, where filters lose one word at almost no cost, a tenth of the pages were read again and again: 15% of the processing after a restart.
 - With 7 words in memory, a candidate goes straight to its data block. By calculation that is 3 reads per 100 events instead of 5; it was not timed.
 
-## What remains
+## 5 GB in the default heap
 
-With a fifth of the filter memory, about two lookups per event still read a cached filter block, for 2 to 2.5 µs each: 20% of all time is the kernel's copy, 6% the checksum, and most of the rest the system call. A memory map would avoid most of it. It was not built: a page fault in Java code delays every safepoint, so a slow disk would stop the heartbeats, an I/O error would be a signal instead of an exception, and Java 17 frees a deleted mapped file only at a garbage collection.
+With 230 to 270 million IDs (5.1 to 6.0 GB) and no setting changed, commit 01ab685 drained 389,000 to 401,000 events/s on one core with a peak of 1,393 to 1,398 MB resident (n=3). Nothing needed fixing. This and the next two sections ran on 2 to 4 cores of the 32-core machine, whose load average reached 57 to 95 in the later series.
 
-Uncached totals are limited by CPU time per read, no longer by waiting: the worker's core was 95% busy, against 60% before.
+## Fewer runs when the filters do not fit
+
+With a fifth of the filter memory, half of all time went into about two reads of a filter block per event. The false positive rate depends only on the bits per entry, so it is the same for one large run as for each of eight generations. Rewriting all finished generations whenever one ends costs 8 merges of 50 ns per entry, and saves 1.6 reads of 2 to 4 µs.
+
+| Change | Workload | Before | After |
+| --- | --- | --- | --- |
+| Below half of the filter memory, finished generations are merged with each other. Their filter is built in a temporary file, because it exceeds the memory | One table with 384,000 expiring IDs and a fifth of its filters: reads per absent ID, averaged over two generations | 2.79 | 0.48, at worst 1.10 |
+| The same | The same: bytes written per ID | 64 | 200 |
+| The same | `bench store`, 50 million expiring IDs, 16 tasks, a budget of 34 MB (n=3, side by side) | 7.96 to 8.12 µs, 23.3 to 23.9 B per ID | 3.69 to 4.58 µs, 24.4 to 25.4 B |
+| The same | 70 MB, which is 44% of the filters. So the threshold is near the break-even point | 2.99 to 3.15 µs | 2.59 to 3.34 µs |
+| A filter can hold a word for only some of its lines. One word of a merged run is over half of its set's memory, and rounding down left it none | The first workload, in quarters of a word; the code uses eighths | 0.48, at worst 1.10 | 0.38, at worst 0.63 |
+| Both | A real worker, 270 to 300 million IDs, a budget of 200 MB (n=3; one after the other, since the merges change the state) | 61,000 to 78,000 events/s | 118,000 to 127,000 |
+
+- In the real worker, reads fell from 8 to 1.7 µs per event. Merges took 1.0 µs and compilers 0.9; the rest is the usual path on a loaded machine.
+- With the first change alone it gave 48,000 events/s while it first rewrote its state, and then 69,000 to 96,000, while builds shared its broker's core.
+- Its peak resident size rose from 0.8–0.9 GB to 0.9–1.4 GB under the same heap limit, probably because resized filters are garbage in the old generation. A filter is limited to an eighth of the budget, and large ones are resized one at a time.
+- A run of many generations expires late, so it is rewritten once a quarter of a window of it has expired, or half a window if the filters fit.
+- Merging the newest generation's tiers without delay did not change the reads of the test's worst case. Reverted.
+- Reading 256 bytes of a filter instead of a block needs checksums in memory. By calculation it gains a factor of 1.4, and nothing if the file is not cached. Not built.
+- A memory map would make a cached read nearly free. It was not built: a page fault in Java code delays every safepoint, so a slow disk would stop the heartbeats, an I/O error would be a signal instead of an exception, and Java 17 frees a deleted mapped file only at a garbage collection.
+
+## Totals beyond the memory
+
+Filling 100 million totals through payments takes the peer too long, so the scenario `Nm-totals` imports them. These runs had 40 million (1.2 GB, and as much again for the record of imported totals). The machine was shared, so its memory could not be limited: a loop dropped random ranges of the state files from the page cache whenever more than 200 MB of them were cached. That omits the kernel's cost of reclaiming memory.
+
+| Budget | Before | After | Kafka Streams |
+| --- | --- | --- | --- |
+| 300 MB, which about holds the pages (n=1) | 21,900 events/s | | 1,950, results not checked |
+| 80 MB, like 360 million totals in the default heap (n=3, alternately) | 14,100 to 15,000 | 17,900 to 24,900 | |
+
+The peer waits for one read at a time. attest's worst gap was a page that did not fit: each lookup read and parsed its three blocks before the chunk. Now the index of a page, about a seventh of it, stays in memory without its filter, so a lookup reads one block. The pages of large runs also load in parallel (measured together).
+
+The rest is CPU time per read. `fio` on the same core took 15 to 22 µs per uncached read with 8 to 32 threads, with or without direct I/O, mostly for context switches and notifications of the virtual device. Asynchronous batches of 128 took 6 µs, but Java 17 cannot submit them without native code.
+
+**The check in `loadBatch` is needed.** The prefetcher stops at the first slot with a key's 32-bit tag. If that slot belongs to an evicted key, it reports a key as missing that has a newer version in memory, and the value from the runs would hide that version. `BatchLoadTest` builds that case.
 
 ## Inherited tasks
 
