@@ -13,7 +13,7 @@ takes long enough to be interrupted, and a mistake in it is silent, because a mi
 | Replay old payments through the input topic | Gives a result for each, stamps the IDs with stream time, and cannot set a total. Not built |
 | A second input with packed batches (chosen) | The ordinary commit path, fencing and standbys. Costs one more partition per task |
 
-The input is `UNMERGED`. A merged input waits for the first fetch of every other one, which would add to each failover and
+The input was at first `UNMERGED` (see [Order](#order)). A merged input waits for the first fetch of every other one, which would add to each failover and
 would stop payments whenever an import partition had no leader.
 
 **Resuming.** A transactional producer with its file position in the transaction would make resending impossible. Making
@@ -40,3 +40,77 @@ additions in the set. The import's own code was not worth tuning.
 - Seconds in `timestamp_ms`, which would make every ID expired; a date and time without an offset.
 - Found by running the reader on differently saved copies of small files: a space after the CSV separator became part of
   each ID, and an empty JSON Lines file succeeded. Both are now errors, as is an ID that a spreadsheet has rounded.
+- Found later in the same way: an unclosed quote in an unknown last column made the CSV library take the rest of the file
+  (up to 1 MB) as that field, and the command exited with 0. A multi-line field is now refused if one of its lines is a
+  valid row. A file that changes during the import is an error too.
+
+## Order
+
+One run had 4,059 wrong results after payments started during an import ([restart](restart.md)). On 01ab685, with one
+broker, one worker and 16 partitions, `load --import` of 12 M IDs exited with 0 while at least 1,118 batches were unapplied:
+it never waited for the workers. 200,000 payments that started then gave 39,769 violations. For each imported ID among
+them, we compared the commit of its row with the commit of its first payment:
+
+| The row was in | Accepted | Duplicate |
+| --- | --- | --- |
+| an earlier commit | 0 | 1,927 |
+| the same commit | 3 | 3 |
+| a later commit | 140 | 0 |
+
+So 143 payments overtook their rows, and each made its merchant's later totals wrong. No ID was lost: in another run of
+that commit, the worker was killed three times while it applied 8 M IDs and once just afterwards, and four tasks' files
+were deleted. All 8 M were then duplicates. The original run's topics were not examined.
+
+| Option | Verdict |
+| --- | --- |
+| Only make `load --import` wait | Done, but it leaves the order to the operator |
+| Hold payments while the last fetch shows an import backlog | The fetch can be older than the payment. A new owner knows nothing, so it must either guess or stop whenever the import partition has no leader. Not built |
+| Always look up the import partition's end offset after fetching payments | Exact, but every application pays for it forever, and stops without that leader. Available as `InputMode.PRIORITY` |
+| The same, only between an opening and a closing marker (chosen) | Open imports are in the task's state. The command sends no row until every task has committed the opening marker, so a payment that was processed without a lookup precedes every row. Otherwise the cost is one store read per acquisition |
+| Hold all payments until the closing marker | Also covers unsent rows, but a killed command would stop the payments. Not built |
+
+A marker is the key of an empty batch, which earlier workers ignore, and its state is one more entry of an existing store.
+The lookup is a `ListOffsets` request, which a deposed leader that does not know it yet can answer with an old offset.
+An appended barrier would close that gap at the price of a write per task and fetch; it was not built.
+
+Priority makes payments wait for the import's backlog, and the command is faster than a worker. Once the application has
+payments, it therefore keeps each partition's backlog below 4 batches plus those applied in the last 2 s. Without
+payments it does not, because a file that is sorted by partition would then load one worker at a time. One checked run at
+2,500 payments/s, with everything on three cores of a busy machine:
+
+| State | Median wait | Maximum |
+| --- | --- | --- |
+| No import | 95 ms | 170 ms |
+| Open, without rows | 175 ms | 280 ms |
+| 6 M IDs in 28 s | 0.1 to 3.0 s | 4.3 s |
+
+The lookup itself is short, but its payments miss the commit that their deferred fetch was made for.
+The first experiment now gives no violation. `ImportIT.paymentsDoNotOvertakeEarlierRowsAfterAnOutage` gives 1,000 wrong results
+of 1,000 on 01ab685.
+
+## Speed of the command
+
+Three cores of a machine with a load of 70 to 110, so only the ratios carry over.
+
+| Change | Gain |
+| --- | --- |
+| ISO 8601 times without `DateTimeFormatter`, and reused batches (not timed apart) | Importing 3 M CSV rows, with the JVM's start: 19.6-20.1 to 10.9-11.3 s of user CPU (3 alternating runs). Dry runs, once each and not alternating: 8 M CSV rows 26.4 to 7.6 s, 4 M JSON rows 17.4 to 5.1 s |
+| One thread per file | A dry run of 39 M rows with `timestamp_ms`: 1.9-2.0 M rows/s on one thread, 2.8-4.6 M on three (3 runs) |
+| `load --import --threads 3` | 57-60 to 74 MB/s into the topic (2 runs). The broker shared the three cores |
+
+The profile is now flat: the CSV library 16%, LZ4 8%, the timestamp 6%, the IDs 5%, the producer's thread 10% and the
+compilers 25% (8 M rows). Splitting one file between threads was not built, because a quoted line break hides the row
+boundaries. A total replaces an earlier one, so a file waits at its first total for the files before it.
+
+52 M IDs and 3 M totals on 16 partitions took 2 minutes, including a kill of the command and one of the worker; 260,000
+sampled payments were all duplicates with the right totals. On 2,048 new partitions, 8 M IDs and 3 M totals took 145 s
+(80,000 samples right). About 50 s passed before the first row, one flush took 39 s, and the rest ran at about 200,000 rows/s.
+The slow flushes were not traced.
+
+**A timeout after topic creation** in the first `bench throughput --imported-ids` run on 2,048 partitions did not recur in
+two runs of 01ab685. The likely cause: a topic is listed at once, but the broker took 29 to 52 s to create the worker's
+4,096 logs, and the benchmark's offset requests have a limit of 60 s. The benchmark and both commands now wait up to
+3 minutes for the leaders.
+
+**The worker's option names** are constants that picocli's annotations and the fast parser share. Reading the annotations by
+reflection would also remove the parser's `switch`, but took 35-45 ms of CPU (3 runs, without a class archive).

@@ -74,3 +74,4 @@ Reading the JDK and the class archive ahead was not tried: the first second wait
 - That an import has ended when the state stops growing fast. On the shared machine, payments started without a check of
   the import's lag. The checker reported 4,059 wrong results; those that it listed were imported IDs accepted in the first
   seconds, and the totals after them. That history was then used for timing only. The other runs waited for a lag of 0.
+  The cause was later [proved and fixed](import.md#order).
