@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class Committer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
 
+    /** When Kafka is slow, input that arrives during the wait for it still joins the commit, for at most this time. */
+    static final long MAX_WRITER_WAIT_MS = 500;
+
     private final Log log;
     private final WorkerSettings settings;
     private final Scheduling scheduling;
@@ -122,6 +125,9 @@ public final class Committer implements AutoCloseable {
         if (transaction != null) {
             return false;
         }
+        if (deferral.isWaitingForWriter() && (!current.isReady() || isFull() || isWriterReady(current))) {
+            deferral.fetchNow();
+        }
         long nowMs = scheduling.getNowMs();
         if (staged.isEmpty()) {
             // A failed attempt can have committed, which leaves nothing to retry.
@@ -143,12 +149,15 @@ public final class Committer implements AutoCloseable {
             stalledSinceMs = Math.min(stalledSinceMs, nowMs);
         }
         // A task that waits for its seal suspends the deferral.
-        return wasFull || !deferral.isDeferred();
+        return wasFull || transaction == null || !deferral.isDeferred();
     }
 
-    /** When Kafka is slow, input that arrives during the wait for it still joins, for at most one more interval. */
     private boolean isCommitDue(Session current) {
-        if (!scheduling.hasReached(nextCommitMs) || !deferral.pollInput()) {
+        return isWriterReady(current) && deferral.pollInput();
+    }
+
+    private boolean isWriterReady(Session current) {
+        if (!scheduling.hasReached(nextCommitMs)) {
             return false;
         }
         if (preparation == null) {
@@ -157,7 +166,7 @@ public final class Committer implements AutoCloseable {
                 var unused = scheduling.watch(preparation);
             }
         }
-        return preparation.isDone() || scheduling.hasReached(nextCommitMs + settings.commitIntervalMs());
+        return preparation.isDone() || scheduling.hasReached(nextCommitMs + MAX_WRITER_WAIT_MS);
     }
 
     private void discardSession(Session ended, String reason) {

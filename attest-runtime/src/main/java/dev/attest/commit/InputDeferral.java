@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a lightly loaded thread fetch its input once per commit. The commit waits until that input is processed, so it
- * has newer records than it would have after periodic fetches ({@code journal/steady-cpu.md}).
+ * has newer records than it would have after periodic fetches ({@code journal/steady-cpu.md}). After a late commit, the
+ * fetch waits until Kafka is ready for the next one, so slow brokers get fewer requests ({@code journal/broker-load.md}).
  */
 public final class InputDeferral {
     /** Periodic fetches delay a record by about as much. */
@@ -31,13 +32,15 @@ public final class InputDeferral {
     private @Nullable CompletableFuture<?> fetch;
 
     private long fetchAtMs = Long.MIN_VALUE;
+    private long commitAtMs;
+    private long lastCommitMs;
     private boolean isDeferred;
     private boolean isFetchedBeforeStep;
     private boolean hasProcessedInStep;
     private long stepStartMs;
 
-    /** The wait for the deferred input of this commit; without a deferral, the processing time as an estimate of it. */
-    private long delayMs;
+    /** Since {@code lastCommitMs}. The brokers' response time is left out, because periodic fetches wait for it too. */
+    private long processingMs;
 
     private double averageDelayMs = SUSPENDED_DELAY_MS;
 
@@ -59,9 +62,9 @@ public final class InputDeferral {
     }
 
     public void finishStep() {
-        if (hasProcessedInStep && !isDeferred) {
-            delayMs += scheduling.getNowMs() - stepStartMs;
-        } else if (!hasProcessedInStep && isFetchedBeforeStep) {
+        if (hasProcessedInStep) {
+            processingMs += scheduling.getNowMs() - stepStartMs;
+        } else if (isFetchedBeforeStep) {
             finishWait();
             if (averageDelayMs > MAX_AVERAGE_DELAY_MS) {
                 scheduling.scheduleStep(0);
@@ -72,6 +75,15 @@ public final class InputDeferral {
     /** Fetches the deferred input now, and returns to periodic fetches for the next commits. A step follows the wait. */
     public void suspend() {
         averageDelayMs = Math.max(averageDelayMs, SUSPENDED_DELAY_MS);
+        fetchNow();
+    }
+
+    /** Returns whether the fetch waits for {@link #fetchNow}, at most for {@link Committer#MAX_WRITER_WAIT_MS}. */
+    boolean isWaitingForWriter() {
+        return fetch != null && fetchAtMs > Math.max(commitAtMs, scheduling.getNowMs());
+    }
+
+    void fetchNow() {
         if (fetch != null && scheduling.getNowMs() < fetchAtMs) {
             scheduleFetch(scheduling.getNowMs());
         }
@@ -80,6 +92,8 @@ public final class InputDeferral {
     /** Returns whether no deferred input is left, or one commit interval has passed in the wait for it. */
     boolean pollInput() {
         if (fetch != null && scheduling.hasReached(fetchAtMs + intervalMs)) {
+            // A silent broker must not delay every commit.
+            suspend();
             finishWait();
         }
         return fetch == null;
@@ -88,19 +102,22 @@ public final class InputDeferral {
     /** Returns the time of the commit after the one that starts now, and defers the input until then if that is quick. */
     long scheduleNextCommit() {
         long nowMs = scheduling.getNowMs();
+        double delayMs = (double) processingMs * intervalMs / Math.max(Math.max(1, intervalMs), nowMs - lastCommitMs);
         averageDelayMs += SMOOTHING_FACTOR * (delayMs - averageDelayMs);
-        delayMs = 0;
+        processingMs = 0;
+        lastCommitMs = nowMs;
+        boolean isLate = isDeferred && nowMs - commitAtMs > MAX_AVERAGE_DELAY_MS;
         isDeferred = nowMs >= fetchAtMs
                 && averageDelayMs <= MAX_AVERAGE_DELAY_MS
                 && intervalMs >= MIN_INTERVAL_MS
                 && intervalMs <= MAX_INTERVAL_MS;
-        fetch = null;
-        isFetchedBeforeStep = false;
+        finishWait();
         if (!isDeferred) {
             return nowMs + intervalMs;
         }
-        scheduleFetch(Clock.computeNextTickMs(nowMs, intervalMs));
-        return fetchAtMs;
+        commitAtMs = Clock.computeNextTickMs(nowMs, intervalMs);
+        scheduleFetch(commitAtMs + (isLate ? Committer.MAX_WRITER_WAIT_MS : 0));
+        return commitAtMs;
     }
 
     boolean isDeferred() {
@@ -116,6 +133,5 @@ public final class InputDeferral {
     private void finishWait() {
         fetch = null;
         isFetchedBeforeStep = false;
-        delayMs = Math.max(0, scheduling.getNowMs() - fetchAtMs);
     }
 }

@@ -48,6 +48,6 @@ final class PaymentsCluster {
 
     static void createTopics(Admin admin, JobOptions job, int partitionCount) {
         ClusterAdmin.createTopic(admin, job.inputTopic, partitionCount, Map.of());
-        ClusterAdmin.createTopic(admin, job.outputTopic, partitionCount, Map.of());
+        ClusterAdmin.createAlignedTopic(admin, job.outputTopic, job.inputTopic);
     }
 }

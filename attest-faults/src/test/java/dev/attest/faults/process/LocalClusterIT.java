@@ -15,13 +15,20 @@ class LocalClusterIT {
     void replicatesTopicsAndRestartsAKilledBroker(@TempDir Path directory) {
         try (LocalCluster cluster = LocalCluster.start(directory, 3, BrokerOptions.createForTests())) {
             cluster.createTopic("events", 4);
+            cluster.createTopic("input", 24);
+            ClusterAdmin.createAlignedTopic(cluster.getAdmin(), "output", "input");
             cluster.getBrokers().get(1).restart();
             cluster.waitForBrokers();
-            var topics = ClusterAdmin.getResult(
-                    cluster.getAdmin().describeTopics(List.of("events")).allTopicNames());
+            var topics = ClusterAdmin.getResult(cluster.getAdmin()
+                    .describeTopics(List.of("events", "input", "output"))
+                    .allTopicNames());
             assertThat(topics.get("events").partitions())
                     .hasSize(4)
                     .allSatisfy(partition -> assertThat(partition.replicas()).hasSize(3));
+            assertThat(topics.get("output").partitions())
+                    .zipSatisfy(
+                            topics.get("input").partitions(),
+                            (output, input) -> assertThat(output.replicas()).isEqualTo(input.replicas()));
         }
     }
 }

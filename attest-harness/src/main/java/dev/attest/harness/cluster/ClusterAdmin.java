@@ -1,6 +1,7 @@
 package dev.attest.harness.cluster;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +16,9 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -30,10 +33,16 @@ public final class ClusterAdmin {
 
     /** Creates {@code topic} with the brokers' default replication unless it exists, and waits for its leaders. */
     public static void createTopic(Admin admin, String topic, int partitionCount, Map<String, String> config) {
+        createTopic(
+                admin,
+                new NewTopic(topic, Optional.of(partitionCount), Optional.empty()).configs(config),
+                partitionCount);
+    }
+
+    private static void createTopic(Admin admin, NewTopic definition, int partitionCount) {
+        String topic = definition.name();
         try {
-            getResult(admin.createTopics(
-                            List.of(new NewTopic(topic, Optional.of(partitionCount), Optional.empty()).configs(config)))
-                    .all());
+            getResult(admin.createTopics(List.of(definition)).all());
         } catch (TopicExistsException e) {
             int existingCount = getPartitionCount(admin, topic);
             if (existingCount != partitionCount) {
@@ -54,17 +63,30 @@ public final class ClusterAdmin {
                 () -> !getResult(admin.listOffsets(partitions).all()).isEmpty());
     }
 
+    /** Creates {@code topic} on the replicas of the topic {@code template} unless it exists, and waits for its leaders. */
+    public static void createAlignedTopic(Admin admin, String topic, String template) {
+        List<TopicPartitionInfo> partitions = new ArrayList<>();
+        // A broker can learn of a new topic after the client that created it.
+        waitUntil("topic " + template, () -> partitions.addAll(listPartitions(admin, template)));
+        Map<Integer, List<Integer>> replicas = partitions.stream()
+                .collect(Collectors.toMap(
+                        TopicPartitionInfo::partition,
+                        partition -> partition.replicas().stream().map(Node::id).toList()));
+        createTopic(admin, new NewTopic(topic, replicas), replicas.size());
+    }
+
     /** Throws {@link IllegalArgumentException} if {@code topic} does not exist. */
     public static int getPartitionCount(Admin admin, String topic) {
         try {
-            return getResult(admin.describeTopics(List.of(topic))
-                            .topicNameValues()
-                            .get(topic))
-                    .partitions()
-                    .size();
+            return listPartitions(admin, topic).size();
         } catch (UnknownTopicOrPartitionException e) {
             throw new IllegalArgumentException("topic " + topic + " does not exist", e);
         }
+    }
+
+    private static List<TopicPartitionInfo> listPartitions(Admin admin, String topic) {
+        return getResult(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+                .partitions();
     }
 
     /** Polls {@code condition}, treating a retriable Kafka error as false. */

@@ -74,7 +74,7 @@ final class ClientSettings {
         // Fetch tuning that is meant for input must not delay barriers, claims or heartbeats.
         int intervalMs = switch (purpose) {
             case INPUT -> 25;
-            case CHANGELOG -> 100;
+            case CHANGELOG -> 400;
             case HEARTBEAT -> 10;
             case CONTROL -> 0;
         };
