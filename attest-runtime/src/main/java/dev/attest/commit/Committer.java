@@ -24,6 +24,7 @@ public final class Committer implements AutoCloseable {
     private final WorkerSettings settings;
     private final Scheduling scheduling;
     private final InputDeferral deferral;
+    private final ExpectedTasks expectedTasks;
     private final RandomGenerator random;
     private final CommitListener listener;
     private final Backoff sessionBackoff = new Backoff(50, 1_000);
@@ -50,6 +51,7 @@ public final class Committer implements AutoCloseable {
         this.scheduling = scheduling;
         this.random = random;
         this.listener = listener;
+        expectedTasks = new ExpectedTasks(scheduling);
     }
 
     /** Returns the current session if a claim may name it, or null. */
@@ -61,6 +63,16 @@ public final class Committer implements AutoCloseable {
     public void enlist(Participant participant, long addedBytes) {
         staged.add(participant);
         stagedBytes += addedBytes;
+    }
+
+    /** Lets the next transaction wait briefly for a task whose acquisition has begun. */
+    public void expectTask(int partition) {
+        expectedTasks.add(partition);
+    }
+
+    /** Ends the wait for a task that has processed the input which arrived before its acquisition. */
+    public void markCaughtUp(int partition) {
+        expectedTasks.remove(partition);
     }
 
     /** Starts the next transaction without waiting for the commit interval. */
@@ -111,6 +123,7 @@ public final class Committer implements AutoCloseable {
         if (transaction == null || !transaction.isDone()) {
             return false;
         }
+        expectedTasks.recordCommitLatency(transaction.getElapsedMs(scheduling.getNowMs()));
         String failure = transaction.finish(listener, scheduling.getNowMs());
         transaction = null;
         if (failure == null) {
@@ -141,6 +154,7 @@ public final class Committer implements AutoCloseable {
             return false;
         }
         preparation = null;
+        expectedTasks.clear();
         nextCommitMs = deferral.scheduleNextCommit();
         transaction = Transaction.start(staged, current, scheduling);
         staged.clear();
@@ -153,7 +167,7 @@ public final class Committer implements AutoCloseable {
     }
 
     private boolean isCommitDue(Session current) {
-        return isWriterReady(current) && deferral.pollInput();
+        return isWriterReady(current) && deferral.pollInput() && expectedTasks.pollArrival();
     }
 
     private boolean isWriterReady(Session current) {

@@ -51,6 +51,10 @@ final class Transaction {
                         scheduling.getNowMs());
     }
 
+    long getElapsedMs(long nowMs) {
+        return nowMs - startMs;
+    }
+
     boolean isDone() {
         return result.isDone();
     }
@@ -65,7 +69,7 @@ final class Transaction {
                 member.participant()
                         .onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()]));
             }
-            listener.onCommit(nowMs - startMs, members.size(), outputCount);
+            listener.onCommit(getElapsedMs(nowMs), members.size(), outputCount);
         }
         return failure;
     }

@@ -93,6 +93,7 @@ final class ActiveTask implements Participant {
         if (!hasCaughtUp && execution.isCaughtUp()) {
             // The input that waited for the acquisition sets the stall.
             hasCaughtUp = true;
+            host.getCommitter().markCaughtUp(changelog.partition());
             if (isEnlisted) {
                 host.getCommitter().requestCommit();
             }

@@ -55,6 +55,7 @@ public final class Task {
     private final LateClaims lateClaims;
     private Phase phase;
     private long nextClaimMs = Long.MIN_VALUE;
+    private long claimedPlacementOffset = -1;
 
     /** {@code onTransition} is called after the report shows a new phase. */
     public Task(int partition, TaskContext context, Runnable onTransition) {
@@ -219,12 +220,13 @@ public final class Task {
             reporter.markWaiting(host.getNowMs());
             Session session = host.getCommitter().getReadySession();
             if (session != null && host.hasReached(nextClaimMs)) {
-                Lease lease = new Lease(
-                        Objects.requireNonNull(control.placement()),
-                        session,
-                        host.createId(),
-                        context.ownership(),
-                        host);
+                var placement = Objects.requireNonNull(control.placement());
+                // Repeated attempts must not delay the commits of the other tasks.
+                if (placement.offset() != claimedPlacementOffset) {
+                    claimedPlacementOffset = placement.offset();
+                    host.getCommitter().expectTask(partition);
+                }
+                Lease lease = new Lease(placement, session, host.createId(), context.ownership(), host);
                 return new Acquiring(new Acquisition(
                         lease,
                         follower,
