@@ -79,7 +79,7 @@ the standbys to truncate them, all into pages that cost 5 ms per MB at first use
 | `MergePacer`: a running merge yields during a recovery | 1.9, 1.7, 4.5, 1.9, 1.8, 1.7 | 2.7, 1.9, 2.0 |
 | Also equal filter shares in a slight shortage, and at most about 320 MiB per batch of handovers | 2.6, 1.4, 1.7, 1.7, 1.8, 1.7 | 0.8, 1.8 |
 
-The pacer showed no gain by itself; it stays because the profile shows the cost. The 4.5 s is a coordinator's power loss while
+The pacer showed no gain by itself, and was later removed. The 4.5 s is a coordinator's power loss while
 another worker was taking nine tasks within a second, which led to the limit on batches.
 
 Lower priorities for the background threads need `-XX:ThreadPriorityPolicy=1`, so a library user would not get them, and a

@@ -154,7 +154,7 @@ Single runs unless a count is given. None changes a format or drops a check.
 **Ending together is a trade-off.** The first running task brings commits, input fetches and their compilation. In
 alternating runs the longest wait was 45.2 and 54.4 s without the slices, and 48.0, 43.0, 41.1 and 40.3 s with them, which
 is within this machine's noise. The first task waits up to a third longer. A task with less than a quarter of the
-largest one's bytes still ends earlier. If the fetches are the limit, the slices have no effect.
+largest one's bytes still ends earlier. If the fetches are the limit, the slices have no effect. Without a measured gain, they were later removed.
 
 ### Result
 
