@@ -66,7 +66,9 @@ a replay after a crash, and memtables can reach their whole budget instead of ha
 | Pair | CPU per event, µs | CPU from the start, s |
 | --- | --- | --- |
 | 2,048 partitions, events 2 to 8 million: 01ab685, now | 8.2, 5.3 | 90.5, 65.0 |
+| 512 partitions, events 2 to 6 million: 01ab685, now | 4.5, 3.7 | 45.5, 37.9 |
 | 16 partitions, events 4 to 12 million: 01ab685, now | 2.38, 2.36 | 39.7, 39.7 |
+| 1 partition, events 2 to 6 million: 01ab685, now | 3.8, 4.0 | 31.2, 31.2 |
 | 2,048 partitions, events 2 to 12 million: a minimum share of 64 KiB, and of 256 KiB (kept) | 3.60, 3.36 | 70.4, 62.6 |
 
 Alone, a whole drain took 114 and 107 s from the first result before, and 79, 92 and 94 s with variants of the changes. Its
