@@ -77,7 +77,7 @@ class ConnectionFaultIT {
     @Test
     void appendWhoseResponseIsLostIsNotRepeated() {
         TopicPartition partition = TOPICS.getHeartbeat();
-        long previousOffset = append(partition);
+        long previousOffset = append(appender, partition);
         try (ProxyRule rule = brokers.proxy()
                 .addRule(
                         Action.DROP_RESPONSE,
@@ -86,7 +86,7 @@ class ConnectionFaultIT {
             assertThat(appender.append(partition, null, new byte[1])).failsWithin(TIMEOUT);
             assertThat(rule.getMatchCount()).isOne();
         }
-        assertThat(append(partition)).isLessThanOrEqualTo(previousOffset + 2);
+        assertThat(append(appender, partition)).isLessThanOrEqualTo(previousOffset + 2);
     }
 
     @Test
@@ -143,7 +143,7 @@ class ConnectionFaultIT {
     }
 
     private static void readNewRecord(Cursor cursor, TopicPartition partition) {
-        long offset = append(partition);
+        long offset = append(log, partition);
         waitUntil(() -> {
             Cursor.Batch batch = cursor.poll();
             return batch != null && batch.next().offset() > offset;
@@ -151,11 +151,11 @@ class ConnectionFaultIT {
     }
 
     /** Repeats a failed append, as the runtime does. */
-    private static long append(TopicPartition partition) {
+    private static long append(Log client, TopicPartition partition) {
         return await().pollDelay(Duration.ZERO)
                 .atMost(TIMEOUT)
                 .ignoreExceptions()
-                .until(() -> log.append(partition, null, new byte[1]).join(), offset -> true);
+                .until(() -> client.append(partition, null, new byte[1]).join(), offset -> true);
     }
 
     private static void waitUntil(Callable<Boolean> condition) {
