@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BacklogChaosIT {
     private static final int BROKER_COUNT = Integer.getInteger("chaos.brokers", 3);
     private static final int BACKLOG_EVENT_COUNT = 1_000_000;
+    private static final Duration WINDOW = Duration.parse(System.getProperty("chaos.window", "P7D"));
     private static final String SETTING_PREFIX = "chaos.setting.";
     private static final Workload WORKLOAD =
             ChaosIT.WORKLOAD.withMerchants(200_000, 0.8).withDuplicateShare(0.4).withStormShare(0.1);
@@ -50,12 +51,7 @@ class BacklogChaosIT {
         System.out.println("Seed " + WORKLOAD.seed() + "; a failure keeps the logs in " + directory);
         try (ProxiedCluster brokers = ProxiedCluster.start(directory, BROKER_COUNT, BrokerOptions.createForTests());
                 PaymentsJob job = new PaymentsJob(
-                        brokers.cluster(),
-                        directory,
-                        "backlog",
-                        ChaosIT.PARTITION_COUNT,
-                        Duration.ofDays(7),
-                        WORKLOAD)) {
+                        brokers.cluster(), directory, "backlog", ChaosIT.PARTITION_COUNT, WINDOW, WORKLOAD)) {
             List<ChildProcess> workers = startWorkers(job, ChaosIT.WORKER_COUNT);
             Random random = new Random(WORKLOAD.seed());
             List<ChaosFault> faults = new ArrayList<>(FAULTS);

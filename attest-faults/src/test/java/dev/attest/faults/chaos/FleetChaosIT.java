@@ -92,7 +92,7 @@ class FleetChaosIT {
                 long lag = LongStream.of(new Backlog(brokers.cluster(), job)
                                 .start(BACKLOG_EVENT_COUNT, random, imports::startImport))
                         .sum();
-                backlogFaultCount += lag > BACKLOG_EVENT_COUNT / 10 && imports.isRunning() ? 1 : 0;
+                backlogFaultCount += lag > BACKLOG_EVENT_COUNT / 2 && imports.isRunning() ? 1 : 0;
                 System.out.println("Lag: " + lag + ". Import running: " + imports.isRunning());
                 injector.injectFault(fault, random);
                 imports.finishImport();
