@@ -73,3 +73,21 @@ but slows each step of a rolling restart from 0.3 to 1.3 s, which `FailoverTest`
 workers are leaving, and the last placement names the former owner first. The test passed with one seed, and failed with 15 of 24: a leaving
 worker that was still acquiring a task passed it on at once, even to a worker without a copy. It now runs the task until
 another copy is ready, and all 24 pass.
+
+## Other seeds
+
+| `OutageTest` | Failing seeds | Cause | Change | Then |
+| --- | --- | --- | --- | --- |
+| Scale-out during a catch-up | 6 of 150 | A task kept its former owner for 30 s after its return, so balancing moves to the new worker were undone | The entry ends when the task runs there | 0 |
+| 2 of 20 workers down | 9 of 50 | Mostly, the two held both copies of some tasks, which were rightly rebuilt in 4 s of a 10 s outage. The rebuilders then kept them as standbys, and unrelated standbys moved | The test allows one rebuild for each such task, and no other by an owner. Standbys move to retained copies first, and an excess of one is tolerated | 0 |
+| All 6 down | 11 of 150 | A new coordinator's weights caused one move. Its receiver then counted as serving that broker, and attracted its standbys | For a new copy, the broker must lead a quarter of the worker's tasks | 1, with 3 copies |
+| Repeated cut-offs | 1 of 120 | Several late heartbeats made two incidents of one | Incidents are separated by a number of heartbeats, not by time | Not swept again |
+
+Still failing: the stop of all workers in 2 of 40 seeds, and the slow worker's share in 1 of 40, where another worker has 15
+standbys, which the ranking allows.
+
+## Late beacons
+
+The special cases for a coordinator that resumes were replaced by a term in the beacon. It shares an integer with the report
+request ID, because the released decoder refuses further bytes; that release passes the upper bits on. A beacon's age would
+not do: a returning coordinator can write a fresh one before it has read its successor's.

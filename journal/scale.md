@@ -68,3 +68,15 @@ earlier commit had run there. On six workers, the two commits had 249 and 244 ms
 
 - `attest load --import` ignores `--threads`, and one process reached 1.4 million IDs/s. Eight reached about 4.5 million.
 - An orderly stop of all 40 workers left each with 12 or 13 tasks on one or two brokers.
+
+## Losing several workers at once
+
+Real processes on one machine, three injections each, results checked, and no task started from a rebuild:
+
+| Case | Result |
+| --- | --- |
+| 2 of 10 workers on three cores, two standbys | Last verdict after 1.4-1.6 s; longest wait 2.1 s |
+| The same with one standby, and both in one of five zones | 1.2-1.4 s; 1.7 s |
+| Both copies of a task with 12 million IDs, launched again after 2 s | Placed 0.1-0.15 s after the first join, and running 1.1-1.9 s after the launch; longest wait 3.4-4.1 s |
+
+In the first two rows, the waits cover only two of the three injections.
