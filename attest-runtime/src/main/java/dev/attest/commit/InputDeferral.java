@@ -21,7 +21,7 @@ public final class InputDeferral {
     private static final double SMOOTHING_FACTOR = 0.125;
     private static final long MIN_INTERVAL_MS = 50;
 
-    /** Inputs are merged with each other and with wall-clock timers as they arrive. */
+    /** Inputs are merged with each other as they arrive. */
     private static final long MAX_INTERVAL_MS = 250;
 
     private final LogReader reader;

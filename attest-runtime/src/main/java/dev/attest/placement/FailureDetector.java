@@ -198,9 +198,10 @@ final class FailureDetector {
         echoReadMs = nowMs;
         nextDeadlineMs = Long.MAX_VALUE;
         for (Peer peer : peers.values()) {
-            long deadlineMs = peer.deadlineMs + (peer.heartbeat == null ? 0 : timeoutExtensionMs);
+            long extensionMs = peer.heartbeat == null ? 0 : timeoutExtensionMs;
+            long deadlineMs = peer.deadlineMs + extensionMs;
             if (deadlineMs <= sentMs) {
-                markDead(peer, nowMs, "no heartbeat for " + timeoutMs + " ms");
+                markDead(peer, nowMs, "no heartbeat for " + (timeoutMs + extensionMs) + " ms");
             } else if (!peer.isDead) {
                 nextDeadlineMs = Math.min(nextDeadlineMs, deadlineMs);
             }

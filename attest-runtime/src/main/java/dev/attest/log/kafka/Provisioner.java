@@ -58,7 +58,6 @@ final class Provisioner {
                     .listAll().stream()
                             .filter(topic -> !cluster.topics().containsKey(topic.name()))
                             .toList();
-
             try (Admin admin = adminFactory.get()) {
                 cluster.topics().putAll(createTopics(admin, missing));
             }

@@ -110,7 +110,6 @@ final class CheckpointPolicy implements AutoCloseable {
         activeBytes = 0;
         changelogBytes = 0;
         commitCount = 0;
-
         firstChangeTimeMs = UNSET;
         isRequested = false;
     }

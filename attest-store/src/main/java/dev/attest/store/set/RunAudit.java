@@ -14,7 +14,6 @@ final class RunAudit {
         RunCursor entry = new RunCursor(run, hasher);
         KeyDictionary keys = entry.keys;
         for (int code = 0; code < keys.getKeyCount(); code += RunLayout.KEYS_PER_GROUP) {
-
             if (!index.isDictionaryKey(code, keys.copyKey(code))) {
                 throw new CorruptionException("key " + code + " of " + name + " contradicts the index");
             }
