@@ -31,7 +31,8 @@ public final class RocksDbTuning implements RocksDBConfigSetter {
         options.setMemtableWholeKeyFiltering(true);
         options.setMemtablePrefixBloomSizeRatio(0.05);
         if (storeName.equals(StreamsState.TOTALS_STORE)) {
-            options.setWriteBufferSize(1 << 20);
+            options.setWriteBufferSize(Long.parseLong(
+                    String.valueOf(configs.getOrDefault("payments.totals.write.buffer.bytes", 1 << 20))));
         } else {
             options.setWriteBufferSize(8 << 20);
             options.setLevel0FileNumCompactionTrigger(8);

@@ -21,7 +21,7 @@ import org.apache.kafka.streams.state.Stores;
 
 /**
  * Runs the payments job on Kafka Streams with exactly-once processing. Each argument is {@code name=value}: a Kafka
- * Streams property, {@code payments.input}, {@code payments.output} or {@code payments.window.seconds}.
+ * Streams property, {@code payments.input}, {@code payments.output}, {@code payments.window.seconds} or {@code payments.totals.write.buffer.bytes}.
  */
 public final class StreamsPayments {
     private StreamsPayments() {}
