@@ -71,6 +71,8 @@ The peer waits for one read at a time. attest's worst gap was a page that did no
 
 With 100 million totals (about 2.9 GB; the peer's take 3.3 GB), default settings and the final code, the same loop left attest 500 MB of page cache beside 0.9 GB resident, and the peer 700 MB beside 1.1 GB. attest drained 24,000 events/s (22,500 to 24,500) and Kafka Streams 3,570 (2,800 to 5,260), a ratio of 6.7 (n=3, alternately, all results checked). The shared disk was slow, which hurts the peer more.
 
+A real limit of 2 GB on the idle machine gave 17,500 and 2,560 events/s, a ratio of 6.9, with 8 MiB write buffers for the peer's totals (n=1, checked). Allocating 122 GB of ballast took over three minutes per run, so the series was stopped there.
+
 The rest is CPU time per read. `fio` on the same core took 15 to 22 µs per uncached read with 8 to 32 threads, with or without direct I/O, mostly for context switches and notifications of the virtual device. Asynchronous batches of 128 took 6 µs, but Java 17 cannot submit them without native code.
 
 **The check in `loadBatch` is needed.** The prefetcher stops at the first slot with a key's 32-bit tag. If that slot belongs to an evicted key, it reports a key as missing that has a newer version in memory, and the value from the runs would hide that version. `BatchLoadTest` builds that case.

@@ -64,7 +64,8 @@ zones, a zone's loss cost no more than one worker's.
 3 cores, against 1.8 in the first series, and each had a fifth more events. Of the segments that one broker received, half came
 from the load generators and checkers, and over a quarter from its followers. Half as many producers with `linger.ms=50` took
 the median from 320 to about 230 ms, but the p99 only to 660. A regression is not ruled out: the machine time ran out before the
-earlier commit had run there. On six workers, the two commits had 249 and 244 ms.
+earlier commit had run there. On six workers, the two commits had 249 and 244 ms. [A later reproduction](broker-load.md) on one
+machine found likely causes, and no regression.
 
 - `attest load --import` ignores `--threads`, and one process reached 1.4 million IDs/s. Eight reached about 4.5 million.
 - An orderly stop of all 40 workers left each with 12 or 13 tasks on one or two brokers.
