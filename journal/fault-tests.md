@@ -121,6 +121,29 @@ A third independent check ran on the product code of commit 612b1ec. That code r
 - **Mutations:** all 42 patches apply. These 16 were run and caught: `warm-up-discarded`, `apply-after-commit`, `barrier`, `read-isolation`, `record-rollback`, `commit-before-release`, `fence`, `fetch-abort-start`, `fetch-checksum`, `fetch-stale-response`, `fetch-start-offset`, `rebuild-end`, `block-checksum`, `lost-tail-check`, `manifest-checksum` and `search-before-wipe`. The last was caught at seed 751, beyond those of `SimulationTest`.
 - **Not run:** the other 26 mutations, of which the four of `ConsumerComparisonIT` touch changed files, and `EpochExhaustionIT`. Nothing here checks the times in `docs/placement.md` or counts dry runs. The proxy holds requests that it has already received, so no run shows that `SO_LINGER` discards unsent ones.
 
+## The check with many tasks and imports
+
+A fourth independent check ran on the product code of commit 70b7e14. No earlier chaos run had hundreds of tasks, an import, two standbys, or the loss of some workers but not all, so `FleetChaosIT` is new. No result was wrong. **Two stalls were found, and that commit has both.** The code behind them is unchanged since 01ab685, where they were not reproduced.
+
+| Run | Seed | Faults | Results | Takeovers | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `FleetChaosIT`: 96 tasks, 4 MiB budget, on commit a3de8b8 | 302 | 14 | 4,126,828 | 1,230 | 0 |
+| `FleetChaosIT`: 320 tasks, 16 MiB budget, backlogs of 300,000 | 303 | 14 | 8,780,432 | 4,298 | 0 |
+| `BacklogChaosIT`: 60 s window, 4 MiB budget | 304 | 12 | 11,214,144 | 73 | 0 |
+| `RollingUpgradeIT` from 01ab685 | 305 | 8 | 222,900 | 66 | 0 |
+| `ChaosIT`, 4.2.2, extended, on three overloaded cores | 306 | 93 | 323,205 after round 2 | | **Stalled**; 0 up to round 2 |
+| `ChaosIT`, 4.4.0, extended | 307 | 62 | 432,300 | 229 | 0 |
+| `EpochExhaustionIT`, both broker versions | 1 | | 2,178,273 | | 0 |
+
+1. **A transaction that takes longer than `progress.timeout.ms` is aborted and repeated without a bound.** In seed 306 the busiest task fell behind. Its owner counted as stalled although its Produce requests succeeded, and each next owner sent another large transaction. There were 143 evictions in 17 minutes; the task had made 82 commits when others had over 700. Aborted transactions had written about 100 batches, and about 400 once the run was given 20 cores, which did not end the stall. It was stopped 6 minutes after its last fault, without its closing checks, and not repeated. The test's 4 KiB batches and 3 s timeout make this far more likely than the defaults do. Untried: count an acknowledged request as progress, or limit a transaction's size by its duration.
+2. **A task waits for its verification behind the merges of all other tasks.** A rebuilt standby counts as caught up before its `VerificationJob` has run, so it can be promoted, and `Acquisition` then waits for that job. With `random.nextInt(70, 140)` as the task count of `Scenario`, seed 410019 keeps three tasks in `ACQUIRING` for 300 s after the faults; it has 200-byte memtables and a saturated job thread. A temporary build in which an awaited owner's merge job bypasses the queue, as a promoted copy's load does, passes that seed.
+
+- **Simulation:** 2,000 seeds from 400,001 with 69,835 crashes passed. They have at most 24 tasks, and idle tasks are skipped only above 32 per thread, hence the 40 seeds from 410,001 with more tasks. None broke a promise. Besides 410019, seed 410004 failed `IdleWorkerSleeps` with 308 steps a second against 300, for 91 tasks; the cause was not studied.
+- **Two runs did not finish, for reasons outside the product.** Seed 301 of `FleetChaosIT` was stopped after three correct rounds of 3 minutes each on four shared cores. In the first run of seed 304, a paused worker woke early and exited with 0 just as the launching shell ended. A stopped dummy process got SIGHUP and SIGCONT in the same situation. The table has the repetition in the foreground.
+- **Mutations:** all 42 were caught on 01ab685. Seven needed more than 300 seeds, `revoke-before-wipe` (seed 357) among them; their patches now name directed tests. The 11 whose files changed afterwards, and `append-once`, were caught again on 70b7e14. `barrier` needed exactly 300 seeds there, and `commit-before-release` first failed `WorkerNeverFails`.
+- **A wrong test.** `ConnectionFaultIT` failed once without a mutation: the append succeeded, at the offset of a single attempt. Its proxy rule dropped the first Produce response of any client, probably a late one from the broker that the previous test had paused. The test now has its own client. A second reader found the first version weaker, because only one of the three appends used that client; now all do.
+- `mvn verify` passed on two cores in 34 minutes, on 01ab685.
+
 ## Not covered
 
-The controller quorum does not go through the proxy, so only pauses and kills cut a broker off from it. The chaos test keeps the default window and truncation delay, so nothing expires or is truncated in it; the simulation covers both. The seed does not fix the processes' timing, so a failure is studied from its kept logs, not replayed.
+The controller quorum does not go through the proxy, so only pauses and kills cut a broker off from it. The chaos tests keep the default truncation delay, so nothing is truncated in them; the simulation covers that. The seed does not fix the processes' timing, so a failure is studied from its kept logs, not replayed.
