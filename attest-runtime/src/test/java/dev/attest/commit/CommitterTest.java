@@ -2,21 +2,16 @@ package dev.attest.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.log.Cursor;
 import dev.attest.log.Log;
-import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
-import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommittedRecord;
-import dev.attest.store.InputPosition;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 class CommitterTest {
@@ -54,7 +49,7 @@ class CommitterTest {
     }
 
     /** A thread with one task, which steps only when it was scheduled or woken. Each fetch takes 1 ms to process. */
-    private static final class FakeThread implements LogReader, Scheduling, TransactionWriter, Participant {
+    private static final class FakeThread extends FakeHost implements TransactionWriter, Participant {
         private static final long PERIODIC_FETCH_INTERVAL_MS = 25;
 
         private final InputDeferral deferral = new InputDeferral(this, this, INTERVAL_MS);
@@ -72,11 +67,7 @@ class CommitterTest {
         private final List<Seal> seals = new ArrayList<>();
         long writerDelayMs = 10;
         long fetchLatencyMs = 2;
-        private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
         private CompletableFuture<?> preparation = CompletableFuture.completedFuture(null);
-        private long nowMs;
-        private long nextStepMs;
-        private long fetchAtMs;
         private long responseMs;
         private long sealMs;
         private int fetchCount;
@@ -127,34 +118,11 @@ class CommitterTest {
         }
 
         @Override
-        public CompletableFuture<?> deferFetches(long delayMs) {
-            fetch.complete(null);
-            fetch = new CompletableFuture<>();
-            fetchAtMs = nowMs + delayMs;
-            return fetch;
-        }
-
-        @Override
         public CompletableFuture<?> prepareCommit() {
             preparation = nowMs - sealMs >= writerDelayMs
                     ? CompletableFuture.completedFuture(null)
                     : new CompletableFuture<>();
             return preparation;
-        }
-
-        @Override
-        public long getNowMs() {
-            return nowMs;
-        }
-
-        @Override
-        public void scheduleStep(long delayMs) {
-            nextStepMs = Math.min(nextStepMs, nowMs + delayMs);
-        }
-
-        @Override
-        public void wake() {
-            scheduleStep(0);
         }
 
         @Override
@@ -167,13 +135,5 @@ class CommitterTest {
         public void onCommitted(CommittedRecord record) {
             throw new UnsupportedOperationException();
         }
-
-        @Override
-        public Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void close() {}
     }
 }

@@ -2,11 +2,10 @@ package dev.attest.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.runtime.Scheduling;
 import org.junit.jupiter.api.Test;
 
 class ExpectedTasksTest {
-    private final FakeScheduling scheduling = new FakeScheduling();
+    private final FakeHost scheduling = new FakeHost();
     private final ExpectedTasks tasks = new ExpectedTasks(scheduling);
 
     @Test
@@ -51,23 +50,5 @@ class ExpectedTasksTest {
         assertThat(tasks.pollArrival()).isFalse();
         tasks.remove(2);
         assertThat(tasks.pollArrival()).isTrue();
-    }
-
-    private static final class FakeScheduling implements Scheduling {
-        long nowMs;
-        long nextStepMs;
-
-        @Override
-        public long getNowMs() {
-            return nowMs;
-        }
-
-        @Override
-        public void scheduleStep(long delayMs) {
-            nextStepMs = nowMs + delayMs;
-        }
-
-        @Override
-        public void wake() {}
     }
 }

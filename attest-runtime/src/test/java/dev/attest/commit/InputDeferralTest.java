@@ -2,12 +2,6 @@ package dev.attest.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.log.Cursor;
-import dev.attest.log.LogReader;
-import dev.attest.runtime.Scheduling;
-import dev.attest.store.InputPosition;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 class InputDeferralTest {
@@ -15,6 +9,7 @@ class InputDeferralTest {
 
     private final FakeHost host = new FakeHost();
     private final InputDeferral deferral = new InputDeferral(host, host, INTERVAL_MS);
+    private long nextCommitMs;
 
     @Test
     void commitWaitsForAnIdleStepThatStartedAfterTheResponse() {
@@ -94,7 +89,7 @@ class InputDeferralTest {
 
     /** Returns whether the next interval's input is deferred. */
     private boolean runInterval(long processingMs) {
-        host.nowMs = host.nextCommitMs;
+        host.nowMs = nextCommitMs;
         host.fetch.complete(null);
         runStep(processingMs);
         runStep(0);
@@ -103,8 +98,8 @@ class InputDeferralTest {
     }
 
     private boolean commit() {
-        host.nextCommitMs = deferral.scheduleNextCommit();
-        return host.fetchAtMs == host.nextCommitMs;
+        nextCommitMs = deferral.scheduleNextCommit();
+        return host.fetchAtMs == nextCommitMs;
     }
 
     private void runStep(long processingMs) {
@@ -114,39 +109,5 @@ class InputDeferralTest {
             host.nowMs += processingMs;
         }
         deferral.finishStep();
-    }
-
-    private static final class FakeHost implements LogReader, Scheduling {
-        CompletableFuture<?> fetch = new CompletableFuture<>();
-        long nowMs;
-        long fetchAtMs;
-        long nextCommitMs;
-
-        @Override
-        public CompletableFuture<?> deferFetches(long delayMs) {
-            fetch.complete(null);
-            fetch = new CompletableFuture<>();
-            fetchAtMs = nowMs + delayMs;
-            return fetch;
-        }
-
-        @Override
-        public Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void close() {}
-
-        @Override
-        public long getNowMs() {
-            return nowMs;
-        }
-
-        @Override
-        public void scheduleStep(long delayMs) {}
-
-        @Override
-        public void wake() {}
     }
 }
