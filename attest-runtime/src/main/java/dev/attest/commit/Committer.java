@@ -37,6 +37,8 @@ public final class Committer implements AutoCloseable {
     private long stagedBytes;
     private long stalledSinceMs = Long.MAX_VALUE;
     private long lastFailureMs;
+    private long acknowledgedBatchCount;
+    private boolean isRetry;
 
     public Committer(
             Log log,
@@ -92,7 +94,7 @@ public final class Committer implements AutoCloseable {
         return stagedBytes >= settings.writeBufferBytes();
     }
 
-    /** Returns the start of the oldest commit attempt since the last success, or {@link Long#MAX_VALUE}. */
+    /** Returns the start of the oldest commit attempt since the last success or progress, or {@link Long#MAX_VALUE}. */
     public long getStalledSinceMs() {
         return stalledSinceMs;
     }
@@ -120,7 +122,12 @@ public final class Committer implements AutoCloseable {
     }
 
     private boolean finishTransaction(Session current) {
-        if (transaction == null || !transaction.isDone()) {
+        if (transaction == null) {
+            return false;
+        }
+        recordProgress(current);
+        if (!transaction.isDone()) {
+
             return false;
         }
         expectedTasks.recordCommitLatency(transaction.getElapsedMs(scheduling.getNowMs()));
@@ -132,6 +139,18 @@ public final class Committer implements AutoCloseable {
             current.end("a transaction failed: " + failure);
         }
         return true;
+    }
+
+    /**
+     * A large transaction can outlast the progress timeout, and the next owner would only repeat it. The batches of a retry
+     * do not count: a worker whose transactions keep failing must lose its tasks.
+     */
+    private void recordProgress(Session current) {
+        long count = current.getAcknowledgedBatchCount();
+        if (count != acknowledgedBatchCount && !isRetry) {
+            stalledSinceMs = scheduling.getNowMs();
+        }
+        acknowledgedBatchCount = count;
     }
 
     private boolean startTransaction(Session current) {
@@ -160,6 +179,7 @@ public final class Committer implements AutoCloseable {
         staged.clear();
         stagedBytes = 0;
         if (transaction != null) {
+            isRetry = stalledSinceMs != Long.MAX_VALUE;
             stalledSinceMs = Math.min(stalledSinceMs, nowMs);
         }
         // A task that waits for its seal suspends the deferral.

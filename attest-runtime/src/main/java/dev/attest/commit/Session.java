@@ -58,6 +58,11 @@ public final class Session {
         return writer.join().prepareCommit();
     }
 
+    /** Requires a ready session. */
+    long getAcknowledgedBatchCount() {
+        return writer.join().getAcknowledgedBatchCount();
+    }
+
     /** Commits one transaction on a ready session. After a failure the caller ends the session. */
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {

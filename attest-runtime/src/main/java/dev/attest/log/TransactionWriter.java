@@ -21,6 +21,11 @@ public interface TransactionWriter extends AutoCloseable {
     CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords);
 
+    /** Grows while a commit that needs many requests makes progress. Thread-safe. */
+    default long getAcknowledgedBatchCount() {
+        return 0;
+    }
+
     /** Returns at once. A transaction in flight can still commit until the session is fenced. */
     @Override
     void close();

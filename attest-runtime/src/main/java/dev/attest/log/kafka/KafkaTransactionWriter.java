@@ -38,8 +38,9 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private volatile @Nullable Throwable failure;
     private volatile @Nullable Thread thread;
 
+    private volatile @Nullable TransactionalProducer producer;
+
     // Only the executor's thread uses the remaining fields.
-    private @Nullable TransactionalProducer producer;
     private @Nullable Future<?> timer;
     private Map<TopicPartition, Long> previousOffsets = Map.of();
     private boolean hasConfirmedMarkers;
@@ -72,6 +73,11 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
         return Futures.translateFailure(
                 "commit a transaction", () -> submit(() -> commitRecords(outputs, changelogRecords)));
+    }
+
+    @Override
+    public long getAcknowledgedBatchCount() {
+        return Objects.requireNonNull(producer).getAcknowledgedBatchCount();
     }
 
     @Override

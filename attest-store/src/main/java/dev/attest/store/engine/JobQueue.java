@@ -35,6 +35,14 @@ final class JobQueue {
         startJobs();
     }
 
+    /** Makes {@code job} the next to start, if it still waits. */
+    synchronized void promoteJob(BackgroundJob job) {
+        entries.stream().filter(entry -> entry.job().equals(job)).findFirst().ifPresent(entry -> {
+            entries.remove(entry);
+            entries.addFirst(entry);
+        });
+    }
+
     /** While paused, no job starts. */
     void setPaused(boolean paused) {
         synchronized (this) {

@@ -106,7 +106,7 @@ final class Maintenance {
         }
     }
 
-    /** A verification runs as a merge. If the task waits for it, it must not wait for recovering tasks. */
+    /** A verification runs as a merge. If the task waits for it, it waits for neither recovering tasks nor queued merges. */
     void setVerificationAwaited(boolean isAwaited) {
         isVerificationAwaited = isAwaited;
     }
@@ -136,6 +136,9 @@ final class Maintenance {
         }
         if (merge == null && (!isDeferred || (isVerificationAwaited && role.isOwner()))) {
             startMerge();
+        }
+        if (merge != null && isVerificationAwaited && role.isOwner()) {
+            shared.merges().promoteJob(merge.job());
         }
         boolean hadJobs = flush != null || merge != null || load != null;
         installJobs();

@@ -49,6 +49,17 @@ class JobQueueTest {
         assertThat(started).hasSize(1);
     }
 
+    @Test
+    void promotedJobStartsNextWithinTheConcurrencyLimit() {
+        List<BackgroundJob> jobs =
+                IntStream.range(0, 5).mapToObj(index -> submitJob(index, 0)).toList();
+        queue.promoteJob(jobs.get(4));
+        queue.promoteJob(jobs.get(0));
+        assertThat(started).hasSize(2);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0, 1, 4, 2, 3);
+    }
+
     private BackgroundJob submitJob(int index, long costBytes) {
         BackgroundJob job = new BackgroundJob(
                 new TaskDirectory(new LocalFileSystem(), Path.of("unused"), 0), 0, context -> finished.add(index));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
@@ -37,6 +38,7 @@ final class BatchSender {
     private final ProducerConfig config;
     private final RetryTimer retries;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
+    private final AtomicLong acknowledgedBatchCount = new AtomicLong();
     private int timeoutCount;
     private String lastError = "";
 
@@ -44,6 +46,10 @@ final class BatchSender {
         this.connections = connections;
         this.config = config;
         retries = new RetryTimer(config);
+    }
+
+    long getAcknowledgedBatchCount() {
+        return acknowledgedBatchCount.get();
     }
 
     /** Blocks until all {@code writes} are complete. After an exception, any of their batches can be in the log. */
@@ -140,6 +146,7 @@ final class BatchSender {
                 Errors error = Errors.forCode(result.errorCode());
                 if (error == Errors.NONE) {
                     write.acknowledgeBatch(result.baseOffset());
+                    acknowledgedBatchCount.incrementAndGet();
                     continue;
                 }
                 lastError = error + " for " + write.partition + ": "

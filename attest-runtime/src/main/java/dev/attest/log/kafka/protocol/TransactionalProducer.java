@@ -71,6 +71,11 @@ public final class TransactionalProducer implements AutoCloseable {
         return replicationNanos;
     }
 
+    /** Thread-safe. */
+    public long getAcknowledgedBatchCount() {
+        return sender.getAcknowledgedBatchCount();
+    }
+
     /** Begins the next transaction on {@code partitions}, for {@link #commit} to end. Returns false if none has a leader. */
     public boolean begin(Set<TopicPartition> partitions) throws InterruptedException {
         ProducerEpoch current = takeEpoch();
