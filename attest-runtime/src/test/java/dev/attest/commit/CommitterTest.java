@@ -48,6 +48,28 @@ class CommitterTest {
         });
     }
 
+    @Test
+    void acknowledgedBatchesOfALongTransactionAreProgress() {
+        thread.hasShare = true;
+        thread.runSteps(5_000);
+        assertThat(thread.committer.getStalledSinceMs()).isLessThan(INTERVAL_MS);
+        thread.acknowledgeBatch();
+        thread.runSteps(5_000);
+        assertThat(thread.committer.getStalledSinceMs()).isEqualTo(5_000);
+    }
+
+    @Test
+    void acknowledgedBatchesOfARetryAreNoProgress() {
+        thread.hasShare = true;
+        thread.runSteps(1_000);
+        thread.commit.completeExceptionally(new IllegalStateException("refused"));
+        thread.runSteps(1_000);
+        assertThat(thread.commit).isNotDone();
+        thread.acknowledgeBatch();
+        thread.runSteps(1_000);
+        assertThat(thread.committer.getStalledSinceMs()).isLessThan(INTERVAL_MS);
+    }
+
     /** A thread with one task, which steps only when it was scheduled or woken. Each fetch takes 1 ms to process. */
     private static final class FakeThread extends FakeHost implements TransactionWriter, Participant {
         private static final long PERIODIC_FETCH_INTERVAL_MS = 25;
@@ -67,6 +89,9 @@ class CommitterTest {
         private final List<Seal> seals = new ArrayList<>();
         long writerDelayMs = 10;
         long fetchLatencyMs = 2;
+        boolean hasShare;
+        CompletableFuture<long[]> commit;
+        private long acknowledgedBatchCount;
         private CompletableFuture<?> preparation = CompletableFuture.completedFuture(null);
         private long responseMs;
         private long sealMs;
@@ -75,11 +100,12 @@ class CommitterTest {
 
         List<Seal> runSteps(long durationMs) {
             seals.clear();
+            wake();
             for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
                 if (nowMs - sealMs >= writerDelayMs) {
                     preparation.complete(null);
                 }
-                boolean hasInput = receiveInput();
+                boolean hasInput = committer.getReadySession() != null && receiveInput();
                 if (hasInput || nowMs >= nextStepMs) {
                     nextStepMs = Long.MAX_VALUE;
                     deferral.startStep();
@@ -114,7 +140,7 @@ class CommitterTest {
             sealMs = nowMs;
             fetchCount = 0;
             usedPeriodicFetches = false;
-            return null;
+            return hasShare ? new Share(List.of(), null, List.of()) : null;
         }
 
         @Override
@@ -128,7 +154,18 @@ class CommitterTest {
         @Override
         public CompletableFuture<long[]> commit(
                 Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> parts) {
-            throw new UnsupportedOperationException();
+            commit = new CompletableFuture<>();
+            return commit;
+        }
+
+        @Override
+        public long getAcknowledgedBatchCount() {
+            return acknowledgedBatchCount;
+        }
+
+        void acknowledgeBatch() {
+            acknowledgedBatchCount++;
+            wake();
         }
 
         @Override
