@@ -101,6 +101,7 @@ public final class Committer implements AutoCloseable {
 
     /** Ends the stall of a thread that has lost all its tasks, and so has no commit that could end it. */
     public void clearStall() {
+        isRetry = false;
         stalledSinceMs = Long.MAX_VALUE;
     }
 
@@ -133,6 +134,7 @@ public final class Committer implements AutoCloseable {
         expectedTasks.recordCommitLatency(transaction.getElapsedMs(scheduling.getNowMs()));
         String failure = transaction.finish(listener, scheduling.getNowMs());
         transaction = null;
+        isRetry = failure != null;
         if (failure == null) {
             stalledSinceMs = Long.MAX_VALUE;
         } else {
@@ -179,7 +181,7 @@ public final class Committer implements AutoCloseable {
         staged.clear();
         stagedBytes = 0;
         if (transaction != null) {
-            isRetry = stalledSinceMs != Long.MAX_VALUE;
+
             stalledSinceMs = Math.min(stalledSinceMs, nowMs);
         }
         // A task that waits for its seal suspends the deferral.

@@ -70,6 +70,22 @@ class CommitterTest {
         assertThat(thread.committer.getStalledSinceMs()).isLessThan(INTERVAL_MS);
     }
 
+    @Test
+    void retryAfterALongAcquisitionStallsFromItsStart() {
+        thread.hasShare = true;
+        thread.runSteps(1_000);
+        thread.commit.completeExceptionally(new IllegalStateException("refused"));
+        thread.isAcquiring = true;
+        thread.runSteps(6_000);
+        thread.runSteps(1);
+        assertThat(thread.committer.getStalledSinceMs()).isEqualTo(Long.MAX_VALUE);
+        thread.isAcquiring = false;
+        thread.runSteps(1_000);
+        thread.acknowledgeBatch();
+        thread.runSteps(1_000);
+        assertThat(thread.committer.getStalledSinceMs()).isBetween(7_000L, 7_000 + INTERVAL_MS);
+    }
+
     /** A thread with one task, which steps only when it was scheduled or woken. Each fetch takes 1 ms to process. */
     private static final class FakeThread extends FakeHost implements TransactionWriter, Participant {
         private static final long PERIODIC_FETCH_INTERVAL_MS = 25;
@@ -90,6 +106,7 @@ class CommitterTest {
         long writerDelayMs = 10;
         long fetchLatencyMs = 2;
         boolean hasShare;
+        boolean isAcquiring;
         CompletableFuture<long[]> commit;
         private long acknowledgedBatchCount;
         private CompletableFuture<?> preparation = CompletableFuture.completedFuture(null);
@@ -105,7 +122,7 @@ class CommitterTest {
                 if (nowMs - sealMs >= writerDelayMs) {
                     preparation.complete(null);
                 }
-                boolean hasInput = committer.getReadySession() != null && receiveInput();
+                boolean hasInput = !isAcquiring && committer.getReadySession() != null && receiveInput();
                 if (hasInput || nowMs >= nextStepMs) {
                     nextStepMs = Long.MAX_VALUE;
                     deferral.startStep();
