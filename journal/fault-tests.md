@@ -138,6 +138,11 @@ A fourth independent check ran on the product code of commit 70b7e14. No earlier
 1. **A transaction that takes longer than `progress.timeout.ms` is aborted and repeated without a bound.** In seed 306 the busiest task fell behind. Its owner counted as stalled although its Produce requests succeeded, and each next owner sent another large transaction. There were 143 evictions in 17 minutes; the task had made 82 commits when others had over 700. Aborted transactions had written about 100 batches, and about 400 once the run was given 20 cores, which did not end the stall. It was stopped 6 minutes after its last fault, without its closing checks, and not repeated. The test's 4 KiB batches and 3 s timeout make this far more likely than the defaults do. Untried: count an acknowledged request as progress, or limit a transaction's size by its duration.
 2. **A task waits for its verification behind the merges of all other tasks.** A rebuilt standby counts as caught up before its `VerificationJob` has run, so it can be promoted, and `Acquisition` then waits for that job. With `random.nextInt(70, 140)` as the task count of `Scenario`, seed 410019 keeps three tasks in `ACQUIRING` for 300 s after the faults; it has 200-byte memtables and a saturated job thread. A temporary build in which an awaited owner's merge job bypasses the queue, as a promoted copy's load does, passes that seed.
 
+Both were then fixed:
+
+1. An acknowledged batch counts as progress, unless the previous transaction failed. The first version inferred that failure from the stall's age, which a slow acquisition resets; a second reader showed that a worker could then fail forever and keep its tasks. Seed 306 passed on three cores, but a seed does not fix the timing, so only `CommitterTest` shows the rule itself. A transaction is still limited by `transaction.timeout.ms`.
+2. An awaited job moves to the front of the merge queue. Bypassing the queue was rejected, because large merges could then occupy the threads that checkpoints need. Seed 410019 passes. Of those 40 seeds, 410004 and 410028 then failed `IdleWorkerSleeps`, with 321 and 309 steps a second; that is still open.
+
 - **Simulation:** 2,000 seeds from 400,001 with 69,835 crashes passed. They have at most 24 tasks, and idle tasks are skipped only above 32 per thread, hence the 40 seeds from 410,001 with more tasks. None broke a promise. Besides 410019, seed 410004 failed `IdleWorkerSleeps` with 308 steps a second against 300, for 91 tasks; the cause was not studied.
 - **Two runs did not finish, for reasons outside the product.** Seed 301 of `FleetChaosIT` was stopped after three correct rounds of 3 minutes each on four shared cores. In the first run of seed 304, a paused worker woke early and exited with 0 just as the launching shell ended. A stopped dummy process got SIGHUP and SIGCONT in the same situation. The table has the repetition in the foreground.
 - **Mutations:** all 42 were caught on 01ab685. Seven needed more than 300 seeds, `revoke-before-wipe` (seed 357) among them; their patches now name directed tests. The 11 whose files changed afterwards, and `append-once`, were caught again on 70b7e14. `barrier` needed exactly 300 seeds there, and `commit-before-release` first failed `WorkerNeverFails`.
