@@ -147,6 +147,7 @@ Both were then fixed:
 - **Two runs did not finish, for reasons outside the product.** Seed 301 of `FleetChaosIT` was stopped after three correct rounds of 3 minutes each on four shared cores. In the first run of seed 304, a paused worker woke early and exited with 0 just as the launching shell ended. A stopped dummy process got SIGHUP and SIGCONT in the same situation. The table has the repetition in the foreground.
 - **Mutations:** all 42 were caught on 01ab685. Seven needed more than 300 seeds, `revoke-before-wipe` (seed 357) among them; their patches now name directed tests. The 11 whose files changed afterwards, and `append-once`, were caught again on 70b7e14. `barrier` needed exactly 300 seeds there, and `commit-before-release` first failed `WorkerNeverFails`.
 - **A wrong test.** `ConnectionFaultIT` failed once without a mutation: the append succeeded, at the offset of a single attempt. Its proxy rule dropped the first Produce response of any client, probably a late one from the broker that the previous test had paused. The test now has its own client. A second reader found the first version weaker, because only one of the three appends used that client; now all do.
+- **A fault that missed.** `DiskRecoveryIT` once ran out of heap in its own JVM, after a round of almost three minutes had produced millions of IDs. In a repetition on the idle machine, stack samples showed it trying again and again to pause the worker inside a transaction. Its worker now sends small batches, so a transaction stays open for many requests; the load and the assertions are unchanged.
 - `mvn verify` passed on two cores in 34 minutes, on 01ab685.
 
 ## Not covered

@@ -53,6 +53,8 @@ class DiskRecoveryIT {
     @Test
     void keepsUncommittedIdsOffTheDiskAndReusesItAfterKills() throws IOException {
         try (PaymentsJob job = createJob("reuse", WEEK)) {
+            // On an idle machine, a transaction of one request commits before the signal that should pause it arrives.
+            job.setProperty("producer.batch.size", 1 << 10);
             Transactions transactions = new Transactions(cluster, job.getApplicationId());
             ChildProcess worker = job.startWorker();
             for (int round = 0; round < 3; round++) {
