@@ -117,6 +117,11 @@ final class ClientSettings {
         return Math.max(0, limitBytes - 256 - limitBytes / 512);
     }
 
+    int getTransactionTimeoutMs() {
+        return (Integer)
+                config.getOverrides(KafkaScope.PRODUCER).getOrDefault("transaction.timeout.ms", TRANSACTION_TIMEOUT_MS);
+    }
+
     private int getMaxRequestBytes() {
         return (Integer) config.getOverrides(KafkaScope.PRODUCER).getOrDefault("max.request.size", 8 << 20);
     }

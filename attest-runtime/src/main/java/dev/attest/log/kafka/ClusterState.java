@@ -21,9 +21,17 @@ record ClusterState(
     /** The highest {@code metadata.version} of Kafka 4.2. */
     private static final int LAST_METADATA_VERSION_WITH_ALL_MARKERS = 29;
 
+    /**
+     * The lowest {@code metadata.version} that no affected broker reports. Kafka 4.4.1 has the fix, but reports 33 as
+     * 4.4.0 does, and 4.4.0 reports 34 with {@code unstable.feature.versions.enable}.
+     */
+    private static final int FIRST_METADATA_VERSION_WITH_MARKER_FIX = 35;
+
     /** Returns whether a broker can skip the transaction marker of a leaderless partition. */
     boolean canSkipMarkers() {
-        return metadataVersions.values().stream().anyMatch(version -> version > LAST_METADATA_VERSION_WITH_ALL_MARKERS);
+        return metadataVersions.values().stream()
+                .anyMatch(version -> version > LAST_METADATA_VERSION_WITH_ALL_MARKERS
+                        && version < FIRST_METADATA_VERSION_WITH_MARKER_FIX);
     }
 
     /** Returns those of {@code names} that exist. */

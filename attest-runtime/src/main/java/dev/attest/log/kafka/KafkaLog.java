@@ -10,8 +10,10 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.CoordinatorPool;
 import dev.attest.log.kafka.protocol.DiscardingEncoder;
 import dev.attest.log.kafka.protocol.OffsetLookup;
 import dev.attest.log.kafka.protocol.RequestLoop;
@@ -38,15 +40,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Log} of one application on a Kafka cluster. */
 public final class KafkaLog implements Log {
-    /** For requests that wait for replicas, so that they delay neither each other nor the lookups. */
-    private static final int FENCE_CONNECTION = 1;
-
+    /** For requests that wait for replicas, so that they do not delay the lookups. */
     private static final int BACKGROUND_CONNECTION = 2;
+
     private static final long CLOSE_TIMEOUT_MS = 500;
 
     private final Topics topics;
     private final ClientSettings settings;
     private final RequestLoop requests;
+    private final CoordinatorPool coordinators;
     private final ClusterInspector inspector;
     private final OffsetPublisher offsetPublisher;
     private final Map<String, Appender> appenders = new HashMap<>();
@@ -70,6 +72,7 @@ public final class KafkaLog implements Log {
             throw new ConfigurationException("Cannot create a Kafka client: " + Futures.describeError(e), e);
         }
         Futures.createThread("request", requests).start();
+        coordinators = new CoordinatorPool(requests, settings.getTransactionTimeoutMs());
         inspector = new ClusterInspector(requests);
         offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
@@ -143,11 +146,10 @@ public final class KafkaLog implements Log {
     public CompletableFuture<Void> fence(UUID sessionId) {
         return Futures.translateFailure(
                 "fence session " + sessionId,
-                () -> new SessionFencer(
-                                requests,
-                                requests.getDefaultPolicy().withConnection(FENCE_CONNECTION),
-                                topics.getTransactionalId(sessionId))
-                        .fence());
+                () -> coordinators.runOperation(
+                        topics.getTransactionalId(sessionId),
+                        coordinator -> SessionFencer.fenceSession(
+                                coordinator, requests.getDefaultPolicy().timeoutMs())));
     }
 
     @Override
@@ -223,6 +225,7 @@ public final class KafkaLog implements Log {
 
             MarkerGuard guard = new MarkerGuard(
                     requests,
+                    coordinators,
                     settings.createAdminSettings("marker"),
                     partitions,
                     id -> topics.findSessionId(id).isPresent(),

@@ -18,7 +18,15 @@ class SafetyRulesTest {
     private static final Topics TOPICS = new Topics("app", List.of("in"), List.of("out"), List.of());
 
     @ParameterizedTest
-    @CsvSource({"25, 1, false", "27, 0, false", "29, 0, false", "30, 0, true"})
+    @CsvSource({
+        "25, 1, false",
+        "27, 0, false",
+        "29, 0, false",
+        "30, 0, true",
+        "33, 0, true",
+        "34, 0, true",
+        "35, 0, false"
+    })
     void classifiesBrokersByTheirHighestMetadataVersion(short version, int violationCount, boolean canSkipMarkers) {
         ClusterState cluster =
                 new ClusterState(List.of(), 2, new TreeMap<>(Map.of(0, (short) 29, 1, version)), new TreeMap<>());

@@ -40,6 +40,7 @@ public final class SimulatedCluster {
     private final String clusterId;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
+    private final SimulatedTransactionLog transactionLog = new SimulatedTransactionLog();
     private Listener listener = (sessionId, records) -> {};
     private List<String> unsafeSettings = List.of();
     private IntUnaryOperator leaderOf = partition -> partition % BROKER_COUNT;
@@ -125,6 +126,10 @@ public final class SimulatedCluster {
             }
         }
         return new LogDescription(clusterId, described);
+    }
+
+    public SimulatedTransactionLog getTransactionLog() {
+        return transactionLog;
     }
 
     public void setListener(Listener listener) {

@@ -2,9 +2,11 @@ package dev.attest.testkit.simulation;
 
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.fence.SessionFencer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -84,14 +86,24 @@ public final class SimulatedLog implements Log {
         TransactionalId id = cluster.getTransactionalId(sessionId);
         return callThen(
                 id.getRoute(),
-                id::bumpEpoch,
+                id::initializeProducer,
                 epoch -> new SimulatedWriter(cluster, connection, id, epoch, closeActions));
     }
 
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
         TransactionalId id = cluster.getTransactionalId(sessionId);
-        return callThen(id.getRoute(), id::bumpEpoch, epoch -> null);
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        SessionFencer.fenceSession(new SimulatedCoordinator(cluster, connection, id), DELIVERY_TIMEOUT_MS)
+                .whenComplete((unused, failure) -> {
+                    if (failure == null) {
+                        result.complete(null);
+                    } else {
+                        result.completeExceptionally(new LogException(
+                                "Cannot fence session " + sessionId + ": " + failure.getMessage(), failure));
+                    }
+                });
+        return result;
     }
 
     @Override

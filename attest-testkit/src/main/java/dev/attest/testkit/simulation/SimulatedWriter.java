@@ -152,14 +152,10 @@ final class SimulatedWriter implements TransactionWriter {
         }
 
         private void sendCommitRequest() {
-            SimulatedConnection.Handler<Boolean> handler = () -> {
-                id.commit(epoch, number);
-                return true;
-            };
             sendRequest(
                     id.getRoute(),
                     SimulatedConnection.NO_TIMEOUT,
-                    handler,
+                    () -> id.commit(epoch, number) ? true : null,
                     () -> result.complete(Arrays.copyOfRange(offsets, outputCount, offsets.length)));
         }
 

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.marker;
 
+import dev.attest.log.kafka.protocol.CoordinatorPool;
 import dev.attest.log.kafka.protocol.OffsetLookup;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import java.time.Duration;
@@ -49,6 +50,7 @@ public final class MarkerGuard implements AutoCloseable {
      */
     public MarkerGuard(
             RequestLoop loop,
+            CoordinatorPool coordinators,
             Map<String, Object> adminSettings,
             List<TopicPartition> partitions,
             Predicate<String> isSession,
@@ -57,7 +59,8 @@ public final class MarkerGuard implements AutoCloseable {
         repairThread = threads.newThread(() -> {
             Admin admin = Admin.create(adminSettings);
             try {
-                new MarkerRepair(admin, new AdminClientConfig(adminSettings), partitions, isSession).run();
+                new MarkerRepair(admin, coordinators, new AdminClientConfig(adminSettings), partitions, isSession)
+                        .run();
             } finally {
                 Thread.interrupted();
                 admin.close(Duration.ZERO);

@@ -1,14 +1,22 @@
 package dev.attest.log.kafka.marker;
 
+import dev.attest.log.fence.DurableState;
+import dev.attest.log.fence.TransactionCoordinator;
+import dev.attest.log.fence.TransactionCoordinator.Description;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.CoordinatorPool;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -17,9 +25,7 @@ import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeProducersResult;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.ProducerState;
-import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionListing;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -36,6 +42,9 @@ final class MarkerRepair implements Runnable {
     private static final long MIN_OPEN_TIME_MS = 1_000;
     private static final int DESCRIBE_TIMEOUT_MS = 3_000;
 
+    /** The admin client's own timeouts use the wall clock. */
+    private static final long ADMIN_TIMEOUT_MS = 30_000;
+
     /** Every worker scans every partition, so a larger application scans less often. */
     private static final long SCAN_INTERVAL_MS_PER_PARTITION = 10;
 
@@ -43,12 +52,19 @@ final class MarkerRepair implements Runnable {
             TopicPartition partition, long startOffset, long producerId, int producerEpoch, int coordinatorEpoch) {}
 
     private final Admin admin;
+    private final CoordinatorPool coordinators;
     private final AdminClientConfig config;
     private final List<TopicPartition> partitions;
     private final Predicate<String> isSession;
 
-    MarkerRepair(Admin admin, AdminClientConfig config, List<TopicPartition> partitions, Predicate<String> isSession) {
+    MarkerRepair(
+            Admin admin,
+            CoordinatorPool coordinators,
+            AdminClientConfig config,
+            List<TopicPartition> partitions,
+            Predicate<String> isSession) {
         this.admin = admin;
+        this.coordinators = coordinators;
         this.config = config;
         this.partitions = partitions;
         this.isSession = isSession;
@@ -64,7 +80,7 @@ final class MarkerRepair implements Runnable {
                 for (OpenTransaction transaction : retainOpen(open)) {
                     try {
                         repairMarker(transaction);
-                    } catch (ExecutionException | IOException | KafkaException e) {
+                    } catch (ExecutionException | IOException | TimeoutException | RuntimeException e) {
                         LOG.warn(
                                 "Cannot check or write the marker of {}; retrying later: {}",
                                 transaction,
@@ -79,19 +95,24 @@ final class MarkerRepair implements Runnable {
     }
 
     private void repairMarker(OpenTransaction transaction)
-            throws ExecutionException, InterruptedException, IOException {
+            throws ExecutionException, InterruptedException, IOException, TimeoutException {
         ListTransactionsOptions filter =
                 new ListTransactionsOptions().filterProducerIds(List.of(transaction.producerId()));
-        for (TransactionListing listing : admin.listTransactions(filter).all().get()) {
+        for (TransactionListing listing :
+                admin.listTransactions(filter).all().get(ADMIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
             String id = listing.transactionalId();
             if (!isSession.test(id)) {
                 continue;
             }
-            TransactionDescription session =
-                    admin.describeTransactions(List.of(id)).description(id).get();
+            Description session = coordinators
+                    .runOperation(id, MarkerRepair::findDurableEnd)
+                    .get()
+                    .orElse(null);
+            if (session == null) {
+                continue;
+            }
             TransactionOutcome outcome = session.producerId() == transaction.producerId()
-                    ? TransactionOutcome.inferOutcome(
-                            transaction.producerEpoch(), session.state(), session.producerEpoch())
+                    ? TransactionOutcome.inferOutcome(transaction.producerEpoch(), session.state(), session.epoch())
                     : TransactionOutcome.UNKNOWN;
             if (outcome == TransactionOutcome.PENDING
                     || retainOpen(Set.of(transaction)).isEmpty()) {
@@ -108,16 +129,26 @@ final class MarkerRepair implements Runnable {
         }
     }
 
+    /** Gives the session's state if its last transaction has ended there durably. A marker cannot be withdrawn. */
+    static CompletableFuture<Optional<Description>> findDurableEnd(TransactionCoordinator coordinator) {
+        return coordinator
+                .describeTransaction()
+                .thenCompose(session -> TransactionOutcome.isPending(session.state())
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : DurableState.confirmState(coordinator, session)
+                                .thenApply(isDurable -> isDurable ? Optional.of(session) : Optional.empty()));
+    }
+
     /**
      * The marker has the transaction's own epoch, so the leader rejects it once the session has written a later
      * transaction. Until then, writing it twice is harmless.
      */
     private void writeMarker(OpenTransaction transaction, TransactionOutcome outcome)
-            throws ExecutionException, InterruptedException, IOException {
+            throws ExecutionException, InterruptedException, IOException, TimeoutException {
         TopicPartition partition = transaction.partition();
         Node leader = Objects.requireNonNull(admin.describeTopics(List.of(partition.topic()))
                         .allTopicNames()
-                        .get()
+                        .get(ADMIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                         .get(partition.topic()))
                 .partitions()
                 .get(partition.partition())
@@ -155,11 +186,13 @@ final class MarkerRepair implements Runnable {
         Set<OpenTransaction> open = new HashSet<>();
         DescribeProducersResult result =
                 admin.describeProducers(selected, new DescribeProducersOptions().timeoutMs(DESCRIBE_TIMEOUT_MS));
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ADMIN_TIMEOUT_MS);
         Set<String> deniedTopics = new TreeSet<>();
         for (TopicPartition partition : selected) {
             try {
-                for (ProducerState producer :
-                        result.partitionResult(partition).get().activeProducers()) {
+                for (ProducerState producer : result.partitionResult(partition)
+                        .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                        .activeProducers()) {
                     producer.currentTransactionStartOffset()
                             .ifPresent(startOffset -> open.add(new OpenTransaction(
                                     partition,
@@ -168,7 +201,7 @@ final class MarkerRepair implements Runnable {
                                     producer.producerEpoch(),
                                     producer.coordinatorEpoch().orElse(0))));
                 }
-            } catch (ExecutionException e) {
+            } catch (ExecutionException | TimeoutException e) {
                 if (e.getCause() instanceof AuthorizationException) {
                     deniedTopics.add(partition.topic());
                 }

@@ -22,8 +22,14 @@ enum TransactionOutcome {
         return switch (sessionState) {
             case COMPLETE_COMMIT -> endCount == 1 ? COMMITTED : UNKNOWN;
             case COMPLETE_ABORT -> endCount == 1 ? ABORTED : endCount == 2 ? COMMITTED : UNKNOWN;
-            case ONGOING, PREPARE_COMMIT, PREPARE_ABORT, PREPARE_EPOCH_FENCE -> PENDING;
-            default -> UNKNOWN;
+            default -> isPending(sessionState) ? PENDING : UNKNOWN;
+        };
+    }
+
+    static boolean isPending(TransactionState sessionState) {
+        return switch (sessionState) {
+            case ONGOING, PREPARE_COMMIT, PREPARE_ABORT, PREPARE_EPOCH_FENCE -> true;
+            default -> false;
         };
     }
 }

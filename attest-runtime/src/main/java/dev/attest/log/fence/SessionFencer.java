@@ -1,0 +1,135 @@
+package dev.attest.log.fence;
+
+import dev.attest.log.fence.TransactionCoordinator.Description;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fences one transactional ID by aborting in its name, which raises the epoch past the one that the session knows. A
+ * session learns a new epoch only from a durable commit, so a {@linkplain DurableState durable} abort is final.
+ *
+ * <p>The abort cites the epoch that was just read, so it takes effect once however many workers fence at once. {@code
+ * Admin.fenceProducers} would make the coordinator serve them in turn, and would erase the outcome of the last
+ * transaction, which the repair of a skipped marker needs. So would a second abort.
+ */
+public final class SessionFencer {
+    private static final long MAX_POLL_INTERVAL_MS = 50;
+
+    private final CompletableFuture<Void> result = new CompletableFuture<>();
+    private final TransactionCoordinator coordinator;
+    private final long timeoutMs;
+    private final long startMs;
+    private volatile @Nullable Description lastDescription;
+
+    private SessionFencer(TransactionCoordinator coordinator, long timeoutMs) {
+        this.coordinator = coordinator;
+        this.timeoutMs = timeoutMs;
+        startMs = coordinator.getNowMs();
+    }
+
+    /**
+     * Completes once the abort is replicated. Its markers can follow later. Fails at the first permanent error, or when
+     * an attempt ends after {@code timeoutMs}, and names the described state and the error.
+     */
+    public static CompletableFuture<Void> fenceSession(TransactionCoordinator coordinator, long timeoutMs) {
+        SessionFencer fencer = new SessionFencer(coordinator, timeoutMs);
+        fencer.startAttempt(1);
+        return fencer.result;
+    }
+
+    private void startAttempt(long retryDelayMs) {
+        var unused = coordinator
+                .describeTransaction()
+                .thenCompose(this::tryFence)
+                .whenComplete((isFenced, failure) -> {
+                    Throwable error = failure instanceof CompletionException ? failure.getCause() : failure;
+                    if (error == null && isFenced) {
+                        result.complete(null);
+                    } else if (error != null && !isTransient(error)) {
+                        result.completeExceptionally(new KafkaException(describeState(), error));
+                    } else if (coordinator.getNowMs() - startMs >= timeoutMs) {
+                        result.completeExceptionally(new TimeoutException(
+                                "no abort was acknowledged within " + timeoutMs + " ms; " + describeState(), error));
+                    } else {
+                        var unusedRetry = coordinator
+                                .createDelay(retryDelayMs)
+                                .thenRun(() -> startAttempt(Math.min(retryDelayMs + 1, MAX_POLL_INTERVAL_MS)));
+                    }
+                });
+    }
+
+    /** Gives false if another attempt is needed. */
+    private CompletableFuture<Boolean> tryFence(Description session) {
+        lastDescription = session;
+        if (session.epoch() == Short.MAX_VALUE) {
+            return tryFenceAtLastEpoch(session);
+        }
+        return switch (session.state()) {
+            // An initialization can have erased an outcome, and an abort would then suggest a wrong one.
+            case EMPTY -> session.epoch() == 0 ? tryAbort(session) : initializeProducer();
+            case ONGOING, COMPLETE_COMMIT -> tryAbort(session);
+            case PREPARE_ABORT, COMPLETE_ABORT -> confirmAbort();
+            default -> CompletableFuture.completedFuture(false);
+        };
+    }
+
+    /** No abort can raise this epoch. An initialization replaces the producer ID, but only between transactions. */
+    private CompletableFuture<Boolean> tryFenceAtLastEpoch(Description session) {
+        return switch (session.state()) {
+            case EMPTY, COMPLETE_COMMIT, COMPLETE_ABORT -> initializeProducer();
+            case ONGOING -> coordinator.abortTransaction(session).thenApply(unused -> false);
+            default -> CompletableFuture.completedFuture(false);
+        };
+    }
+
+    /**
+     * In the state {@code COMPLETE_ABORT} the coordinator takes the request for a retry, and accepts it without a write.
+     * So only {@code PREPARE_ABORT} shows that it has acknowledged an append.
+     */
+    private CompletableFuture<Boolean> tryAbort(Description session) {
+        return DurableState.describeAfterWrite(coordinator, () -> coordinator.abortTransaction(session))
+                .thenCompose(after -> isAborted(after) && after.state() == TransactionState.COMPLETE_ABORT
+                        ? confirmAbort()
+                        : CompletableFuture.completedFuture(isAborted(after)));
+    }
+
+    private CompletableFuture<Boolean> confirmAbort() {
+        return DurableState.describeAfterWrite(coordinator, coordinator::appendProbe)
+                .thenApply(SessionFencer::isAborted);
+    }
+
+    private CompletableFuture<Boolean> initializeProducer() {
+        return coordinator.initializeProducer().thenApply(unused -> true);
+    }
+
+    private static boolean isAborted(Description session) {
+        return session.epoch() != Short.MAX_VALUE
+                && (session.state() == TransactionState.PREPARE_ABORT
+                        || session.state() == TransactionState.COMPLETE_ABORT);
+    }
+
+    /** Includes the errors which mean that the state has changed since its description. */
+    private static boolean isTransient(Throwable error) {
+        return error instanceof RetriableException
+                || error instanceof ProducerFencedException
+                || error instanceof InvalidProducerEpochException
+                || error instanceof InvalidTxnStateException
+                || error instanceof InvalidPidMappingException;
+    }
+
+    private String describeState() {
+        Description session = lastDescription;
+        return session == null
+                ? "the transaction coordinator has not described the transactional ID"
+                : "the transaction coordinator describes state " + session.state() + " at epoch " + session.epoch();
+    }
+}

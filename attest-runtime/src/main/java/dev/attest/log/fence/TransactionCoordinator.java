@@ -1,0 +1,35 @@
+package dev.attest.log.fence;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.TransactionState;
+
+/**
+ * The coordinator of one transactional ID. One request is in flight at a time, and a write is sent once. A future
+ * fails with a {@link org.apache.kafka.common.errors.RetriableException} if the error is transient.
+ */
+public interface TransactionCoordinator {
+    /** The coordinator's memory. A new coordinator loads its whole log, so this state can be unreplicated. */
+    record Description(TransactionState state, long producerId, int epoch) {
+        public static final Description UNKNOWN_ID = new Description(TransactionState.EMPTY, -1, -1);
+    }
+
+    CompletableFuture<Description> describeTransaction();
+
+    /** Aborts at the epoch of {@code expected}, and raises the epoch unless it is {@link Short#MAX_VALUE}. */
+    CompletableFuture<?> abortTransaction(Description expected);
+
+    /** Initializes the ID again, which always appends a record, and erases the outcome of its last transaction. */
+    CompletableFuture<?> initializeProducer();
+
+    /** Appends a record for another ID to the same partition of the transaction log, and waits for its replication. */
+    CompletableFuture<?> appendProbe();
+
+    /** Grows with each failed request, and whenever a request goes to another broker than its predecessor. */
+    long getInterruptionCount();
+
+    /** Completes after {@code delayMs}. */
+    CompletableFuture<?> createDelay(long delayMs);
+
+    /** Returns the monotonic time. */
+    long getNowMs();
+}

@@ -1,0 +1,51 @@
+package dev.attest.log.kafka.protocol;
+
+import dev.attest.log.fence.TransactionCoordinator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Gives concurrent operations on transactional IDs separate connections. A broker serves the requests of a connection in
+ * turn, so they would otherwise wait for each other's replications. Thread-safe.
+ */
+public final class CoordinatorPool {
+    /** Above the indexes that the loop's other callers use. */
+    private static final int FIRST_CONNECTION_INDEX = 8;
+
+    private static final int MAX_CONNECTION_COUNT = 16;
+
+    private final RequestLoop loop;
+    private final int transactionTimeoutMs;
+    private final int[] operationCounts = new int[MAX_CONNECTION_COUNT];
+
+    /** {@code transactionTimeoutMs} is any value that the brokers accept. */
+    public CoordinatorPool(RequestLoop loop, int transactionTimeoutMs) {
+        this.loop = loop;
+        this.transactionTimeoutMs = transactionTimeoutMs;
+    }
+
+    /** Runs {@code operation} on the coordinator of {@code transactionalId}. */
+    public <T> CompletableFuture<T> runOperation(
+            String transactionalId, Function<TransactionCoordinator, CompletableFuture<T>> operation) {
+        int index = acquireConnection();
+        return operation
+                .apply(new KafkaTransactionCoordinator(
+                        loop, FIRST_CONNECTION_INDEX + index, transactionalId, transactionTimeoutMs))
+                .whenComplete((result, error) -> releaseConnection(index));
+    }
+
+    private synchronized int acquireConnection() {
+        int bestIndex = 0;
+        for (int index = 1; index < operationCounts.length; index++) {
+            if (operationCounts[index] < operationCounts[bestIndex]) {
+                bestIndex = index;
+            }
+        }
+        operationCounts[bestIndex]++;
+        return bestIndex;
+    }
+
+    private synchronized void releaseConnection(int index) {
+        operationCounts[index]--;
+    }
+}

@@ -1,0 +1,136 @@
+package dev.attest.log.kafka.protocol;
+
+import dev.attest.log.fence.TransactionCoordinator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the requests about another producer's transactional ID. */
+public final class KafkaTransactionCoordinator implements TransactionCoordinator {
+    private final RequestLoop loop;
+    /** The description opens the connection: a session can commit, and change its epoch, during a handshake. */
+    private final RequestLoop.Policy readPolicy;
+
+    private final RequestLoop.Policy writePolicy;
+    private final String transactionalId;
+    private final int transactionTimeoutMs;
+    private final InitProducerIdRequest.Builder probe;
+    private final CountingRoute route;
+
+    /** {@code transactionTimeoutMs} is any value that the brokers accept. */
+    public KafkaTransactionCoordinator(
+            RequestLoop loop, int connectionIndex, String transactionalId, int transactionTimeoutMs) {
+        this.loop = loop;
+        this.transactionalId = transactionalId;
+        this.transactionTimeoutMs = transactionTimeoutMs;
+        readPolicy = loop.getDefaultPolicy().withConnection(connectionIndex);
+        writePolicy = new RequestLoop.Policy(connectionIndex, readPolicy.timeoutMs(), /* isRepeatable= */ false);
+        probe = ReplicationProbe.createRequest(transactionalId, transactionTimeoutMs);
+        route = new CountingRoute(new CoordinatorRoute(loop, CoordinatorType.TRANSACTION, transactionalId));
+    }
+
+    @Override
+    public CompletableFuture<Description> describeTransaction() {
+        DescribeTransactionsRequest.Builder request = new DescribeTransactionsRequest.Builder(
+                new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId)));
+        return loop.call(route, readPolicy, request, KafkaTransactionCoordinator::readDescription);
+    }
+
+    @Override
+    public CompletableFuture<?> abortTransaction(Description expected) {
+        EndTxnRequestData request = new EndTxnRequestData()
+                .setTransactionalId(transactionalId)
+                .setProducerId(expected.producerId())
+                .setProducerEpoch((short) expected.epoch())
+                .setCommitted(false);
+        boolean isTransactionV2Enabled = expected.epoch() != Short.MAX_VALUE;
+        return loop.execute(route, writePolicy, new EndTxnRequest.Builder(request, isTransactionV2Enabled));
+    }
+
+    @Override
+    public CompletableFuture<?> initializeProducer() {
+        InitProducerIdRequestData request = new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(transactionTimeoutMs);
+        return loop.execute(route, writePolicy, new InitProducerIdRequest.Builder(request));
+    }
+
+    @Override
+    public CompletableFuture<?> appendProbe() {
+        return loop.execute(route, writePolicy, probe);
+    }
+
+    @Override
+    public long getInterruptionCount() {
+        return route.interruptionCount.get();
+    }
+
+    @Override
+    public CompletableFuture<?> createDelay(long delayMs) {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public long getNowMs() {
+        return BrokerConnections.getNowMs();
+    }
+
+    private static Description readDescription(AbstractResponse response) {
+        var session = ((DescribeTransactionsResponse) response)
+                .data()
+                .transactionStates()
+                .get(0);
+        Errors error = Errors.forCode(session.errorCode());
+        if (error == Errors.TRANSACTIONAL_ID_NOT_FOUND) {
+            return Description.UNKNOWN_ID;
+        }
+        error.maybeThrow();
+        return new Description(
+                TransactionState.parse(session.transactionState()), session.producerId(), session.producerEpoch());
+    }
+
+    private static final class CountingRoute implements Route {
+        final AtomicLong interruptionCount = new AtomicLong();
+        private final Route delegate;
+        private int lastBrokerId = -1;
+
+        CountingRoute(Route delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public @Nullable Node findBroker(BrokerConnections connections) {
+            Node broker = delegate.findBroker(connections);
+            if (broker != null && broker.id() != lastBrokerId) {
+                lastBrokerId = broker.id();
+                interruptionCount.incrementAndGet();
+            }
+            return broker;
+        }
+
+        @Override
+        public void handleDelay() {
+            delegate.handleDelay();
+        }
+
+        @Override
+        public void handleFailure() {
+            interruptionCount.incrementAndGet();
+            delegate.handleFailure();
+        }
+    }
+}

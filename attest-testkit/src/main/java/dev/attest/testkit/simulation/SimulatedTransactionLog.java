@@ -1,0 +1,71 @@
+package dev.attest.testkit.simulation;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replication of the coordinators' log. While an in-sync follower is paused, no write is acknowledged. An abort is
+ * still appended: a newly elected coordinator describes it, and it is lost if the paused follower is elected. The other
+ * writes, and the markers of such an abort, wait for the follower.
+ */
+public final class SimulatedTransactionLog {
+    /** The number of coordinators that have loaded each unreplicated abort. */
+    private final Map<TransactionalId, Integer> loadCounts = new LinkedHashMap<>();
+
+    private boolean isFollowerPaused;
+    private long electionCount;
+
+    SimulatedTransactionLog() {}
+
+    public void pauseFollower() {
+        isFollowerPaused = true;
+    }
+
+    /** Elects another broker that has the unreplicated records. */
+    public void moveCoordinator() {
+        electionCount++;
+        loadCounts.replaceAll((id, count) -> count + 1);
+    }
+
+    /** Resumes the follower, which fetches the unreplicated records unless it {@code isElected} first. */
+    public void resumeFollower(boolean isElected) {
+        isFollowerPaused = false;
+        if (isElected) {
+            electionCount++;
+        } else {
+            loadCounts.keySet().forEach(TransactionalId::applyAbort);
+        }
+        loadCounts.clear();
+    }
+
+    boolean isFollowerPaused() {
+        return isFollowerPaused;
+    }
+
+    long getElectionCount() {
+        return electionCount;
+    }
+
+    /** Returns whether the abort is acknowledged. */
+    boolean appendAbort(TransactionalId id) {
+        if (isFollowerPaused) {
+            loadCounts.putIfAbsent(id, 0);
+        } else {
+            id.applyAbort();
+        }
+        return !isFollowerPaused;
+    }
+
+    /** Returns the unreplicated state of {@code id} that the coordinator has loaded, or null. */
+    @Nullable
+    TransactionState findLoadedState(TransactionalId id) {
+        return switch (loadCounts.getOrDefault(id, 0)) {
+            case 0 -> null;
+            case 1 -> TransactionState.PREPARE_ABORT;
+            // The first coordinator that loaded the abort has appended its completion.
+            default -> TransactionState.COMPLETE_ABORT;
+        };
+    }
+}
