@@ -19,6 +19,19 @@ public interface Cursor extends AutoCloseable {
         }
     }
 
+    /** Longer than any wait for the response of a working broker. */
+    long MIN_STALL_MS = 2_000;
+
+    /**
+     * The cursor has tried to fetch for {@code durationMs} without one successful response.
+     *
+     * @param brokerId the broker of the latest attempt, or {@link #NO_BROKER} if no leader is known
+     * @param cause the latest error, as a phrase for an operator
+     */
+    record Stall(long durationMs, int brokerId, String cause) {
+        public static final int NO_BROKER = -1;
+    }
+
     /**
      * Returns the next fetched batch, or null if there is none now. Transient errors are retried internally. A cursor
      * that is not polled stops fetching and does not delay other cursors.
@@ -34,6 +47,22 @@ public interface Cursor extends AutoCloseable {
 
     /** Returns the last stable offset as of the latest fetch, or -1 before the first one. */
     long getEndOffset();
+
+    /**
+     * Returns the high watermark as of the latest fetch, or -1 before the first one. It exceeds {@link #getEndOffset}
+     * while a transaction is open. A change causes no wakeup.
+     */
+    default long getHighWatermark() {
+        return getEndOffset();
+    }
+
+    /**
+     * Returns null unless fetches have failed for at least {@link #MIN_STALL_MS}, in which case both end offsets are
+     * stale. A partition without new records is not stalled. A change causes no wakeup.
+     */
+    default @Nullable Stall getStall() {
+        return null;
+    }
 
     /** A hint that each new record is needed at once from now on, even if that costs a request per record. */
     default void expediteFetches() {}

@@ -39,12 +39,25 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
     private final byte[] array;
     private final long[] longs;
     private final int[] ints;
+    private final @Nullable String defect;
 
-    private FetchedRecords(TopicPartition partition, byte[] array, long[] longs, int[] ints) {
+    private FetchedRecords(TopicPartition partition, byte[] array, long[] longs, int[] ints, @Nullable String defect) {
+        this.defect = defect;
         this.partition = partition;
         this.array = array;
         this.longs = longs;
         this.ints = ints;
+    }
+
+    /** Returns the placeholder of an input record that cannot be decoded. See {@link #getDefect}. */
+    public static FetchedRecords createUnreadable(
+            TopicPartition partition, long offset, long timestampMs, int leaderEpoch, String defect) {
+        return new FetchedRecords(
+                partition,
+                new byte[1],
+                new long[] {offset, timestampMs},
+                new int[] {0, NULL_LENGTH, 0, NULL_LENGTH, leaderEpoch},
+                defect);
     }
 
     /** Copies {@code records}, which are from one partition. */
@@ -78,6 +91,15 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
 
     public TopicPartition getPartition() {
         return partition;
+    }
+
+    /**
+     * Returns null for ordinary records. Otherwise this list has one placeholder without key, value and headers, and
+     * the result says why the record at its offset cannot be decoded. The caller must treat it as a failed record. Only
+     * a reader of {@link LogReader.Purpose#INPUT} returns placeholders; any other fails its cursor.
+     */
+    public @Nullable String getDefect() {
+        return defect;
     }
 
     public long getOffset(int index) {
@@ -205,7 +227,8 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
                     partition,
                     array,
                     Arrays.copyOf(longs, recordCount * LONGS_PER_RECORD),
-                    Arrays.copyOf(ints, recordCount * INTS_PER_RECORD));
+                    Arrays.copyOf(ints, recordCount * INTS_PER_RECORD),
+                    null);
             clear();
             return records;
         }

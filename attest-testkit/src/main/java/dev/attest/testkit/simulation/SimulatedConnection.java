@@ -89,6 +89,10 @@ public final class SimulatedConnection {
         return new Call<>(route, NO_TIMEOUT, handler, waitQueue).start();
     }
 
+    boolean isReachable(Route route) {
+        return !isOutboundBlocked && !isInboundBlocked && !isRouteDown.test(route);
+    }
+
     long getMaxLatencyMs() {
         return maxLatencyMs;
     }

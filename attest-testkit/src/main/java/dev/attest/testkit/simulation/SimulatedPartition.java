@@ -155,7 +155,11 @@ public final class SimulatedPartition {
         long limit = position.leaderEpoch() < 0 || nextEpoch == null ? endOffset : nextEpoch.getValue();
         if (position.offset() < startOffset || position.offset() > limit) {
             throw new PositionLostException(
-                    position + " of " + name + " is outside the range " + startOffset + " to " + limit);
+                    position + " of " + name + " is outside the range " + startOffset + " to " + limit,
+                    position.offset() < startOffset || position.leaderEpoch() < 0
+                            ? null
+                            : new PositionLostException.Divergence(
+                                    new InputPosition(limit, position.leaderEpoch()), /* isExact= */ true));
         }
     }
 

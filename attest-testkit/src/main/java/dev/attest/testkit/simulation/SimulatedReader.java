@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedReader implements LogReader {
     private static final int MAX_BUFFERED_BATCHES = 2;
     private static final int MAX_BATCH_ENTRIES = 500;
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final String NO_LEADER = "no current leader is known";
 
-    private record Fetched(Cursor.@Nullable Batch batch, long lastStableOffset) {}
+    private record Fetched(Cursor.@Nullable Batch batch, long lastStableOffset, long highWatermark) {
+        Fetched(Cursor.@Nullable Batch batch, SimulatedPartition leader) {
+            this(batch, leader.getLastStableOffset(), leader.getOffsets().end());
+        }
+    }
 
     private final SimulatedCluster cluster;
     private final SimulatedConnection connection;
@@ -69,6 +75,8 @@ final class SimulatedReader implements LogReader {
         private final Queue<Batch> batches = new ArrayDeque<>();
         private InputPosition position;
         private long endOffset = -1;
+        private long highWatermark = -1;
+        private long unservedSinceMs = NEVER;
         private @Nullable CompletableFuture<Fetched> fetch;
         private @Nullable LogException failure;
         private boolean isClosed;
@@ -103,6 +111,40 @@ final class SimulatedReader implements LogReader {
             return endOffset;
         }
 
+        /** A waiting fetch stands for a series of long polls, each of which would return the high watermark. */
+        @Override
+        public long getHighWatermark() {
+            if (endOffset >= 0 && fetch != null && findObstacle() == null) {
+                SimulatedPartition leader = cluster.getPartition(partition);
+                if (leader.getLastStableOffset() == endOffset) {
+                    highWatermark = leader.getOffsets().end();
+                }
+            }
+            return highWatermark;
+        }
+
+        /** The duration counts from the first call that finds the obstacle. */
+        @Override
+        public @Nullable Stall getStall() {
+            String obstacle = fetch == null ? null : findObstacle();
+            long nowMs = cluster.getScheduler().getMonotonicMs();
+            unservedSinceMs = obstacle == null ? NEVER : Math.min(unservedSinceMs, nowMs);
+            return obstacle == null || nowMs - unservedSinceMs < MIN_STALL_MS
+                    ? null
+                    : new Stall(nowMs - unservedSinceMs, obstacle.equals(NO_LEADER) ? Stall.NO_BROKER : 0, obstacle);
+        }
+
+        private @Nullable String findObstacle() {
+            if (!connection.isReachable(new Route(Route.Kind.FETCH, partition))) {
+                return "no response";
+            }
+            try {
+                return cluster.getPartition(partition).isAvailable() ? null : NO_LEADER;
+            } catch (LogException e) {
+                return NO_LEADER;
+            }
+        }
+
         @Override
         public void close() {
             isClosed = true;
@@ -133,12 +175,12 @@ final class SimulatedReader implements LogReader {
             if (position.offset() == EARLIEST) {
                 Batch resolved = new Batch(
                         List.of(), new InputPosition(leader.getOffsets().start(), -1));
-                return new Fetched(resolved, leader.getLastStableOffset());
+                return new Fetched(resolved, leader);
             }
             leader.validatePosition(position);
             int entryLimit = 1 + (int) cluster.getScheduler().drawLogUniform(MAX_BATCH_ENTRIES);
             Batch batch = leader.read(position.offset(), entryLimit);
-            return batch == null && endOffset >= 0 ? null : new Fetched(batch, leader.getLastStableOffset());
+            return batch == null && endOffset >= 0 ? null : new Fetched(batch, leader);
         }
 
         private void finishFetch(Fetched fetched, @Nullable Throwable error) {
@@ -152,6 +194,8 @@ final class SimulatedReader implements LogReader {
                 return;
             }
             endOffset = fetched.lastStableOffset();
+            highWatermark = fetched.highWatermark();
+            unservedSinceMs = NEVER;
             Batch batch = fetched.batch();
             if (batch != null) {
                 batches.add(batch);

@@ -112,6 +112,9 @@ final class BrokerFetcher {
                 atEnd.clear();
             }
         }
+        for (List<Demand> due : List.of(withoutOffset, behind, atEnd)) {
+            due.forEach(demand -> demand.cursor().state.recordAttempt(broker.id(), nowMs));
+        }
         if (!atEnd.isEmpty() && !isShortPolling) {
             Node connection = BrokerConnections.getConnection(broker, 1);
             if (connections.connect(connection)) {
@@ -204,6 +207,7 @@ final class BrokerFetcher {
         } else {
             request = createRequest(partitions, waitMs, maxBytes);
         }
+        request.rackId(selectRack(demands));
         isShortPolling |= kind == FetchKind.SHORT_POLL;
         send(connection, request, waitMs, demands, response -> {
             isShortPolling &= kind != FetchKind.SHORT_POLL;
@@ -223,8 +227,18 @@ final class BrokerFetcher {
                         /* minBytes= */ 1,
                         partitions)
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
-                .setMaxBytes(maxBytes)
-                .rackId(settings.rack());
+                .setMaxBytes(maxBytes);
+    }
+
+    /** A leader redirects a request with a rack to a follower without validating its positions. */
+    private String selectRack(List<Demand> demands) {
+        if (settings.rack().isEmpty()) {
+            return "";
+        }
+        long nowMs = BrokerConnections.getNowMs();
+        return demands.stream().anyMatch(demand -> nowMs < demand.cursor().state.leaderOnlyUntilMs)
+                ? ""
+                : settings.rack();
     }
 
     private void handleFetch(List<Demand> demands, ClientResponse response, FetchKind kind, boolean usesSession) {
@@ -233,13 +247,13 @@ final class BrokerFetcher {
             if (usesSession) {
                 session.handleError(DisconnectException.INSTANCE);
             }
-            handler.retryAll(demands);
+            handler.retryAll(demands, "no response");
             return;
         }
         if (usesSession
                 ? !session.handleResponse(fetched, response.requestHeader().apiVersion())
                 : fetched.error() != Errors.NONE) {
-            handler.retryAll(demands);
+            handler.retryAll(demands, fetched.error().name());
             return;
         }
         long fetchedBytes = handler.handleFetch(demands, fetched);
@@ -260,7 +274,7 @@ final class BrokerFetcher {
         send(broker, OffsetLookup.LOG_START.createRequest(partitions, connections), 0, demands, response -> {
             AbstractResponse body = BrokerConnections.getBody(response);
             if (body == null) {
-                handler.retryAll(demands);
+                handler.retryAll(demands, "no response");
             } else {
                 handler.handleStartOffsets(demands, OffsetLookup.LOG_START.readResponse(partitions, body));
             }

@@ -2,6 +2,7 @@ package dev.attest.log.kafka.fetch;
 
 import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
+import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.store.InputPosition;
 import java.io.IOException;
 import java.time.Duration;
@@ -235,6 +236,16 @@ public final class FetchQueues {
         @Override
         public long getEndOffset() {
             return endOffset;
+        }
+
+        @Override
+        public long getHighWatermark() {
+            return state.highWatermark;
+        }
+
+        @Override
+        public @Nullable Stall getStall() {
+            return state.getStall(BrokerConnections.getNowMs());
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.fetch;
 
+import dev.attest.log.Cursor;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.kafka.fetch.BrokerFetcher.Pacing;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
@@ -135,6 +136,8 @@ public final class Fetcher implements AutoCloseable {
             }
             Node broker = selectBroker(demand, nowMs);
             if (broker == null) {
+                state.recordAttempt(Cursor.Stall.NO_BROKER, nowMs);
+                state.recordError("no current leader is known");
                 connections.refreshMetadata();
             } else {
                 demandsByBroker
@@ -197,6 +200,7 @@ public final class Fetcher implements AutoCloseable {
             }
             Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
             if (!leader.equals(state.leader)) {
+                state.missingEpoch = null;
                 state.readReplicaId = PartitionState.NO_REPLICA;
             }
             state.snapshot = snapshot;

@@ -1,7 +1,9 @@
 package dev.attest.log.kafka.fetch;
 
+import dev.attest.log.Cursor;
 import dev.attest.log.LogReader;
 import dev.attest.store.InputPosition;
+import java.util.Objects;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataSnapshot;
 import org.apache.kafka.common.Uuid;
@@ -10,6 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** What the fetch thread knows about one cursor's partition. */
 final class PartitionState {
     static final int NO_REPLICA = -1;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /**
+     * The leader does not know the epoch of {@code position}, and its {@code precedingEpoch} ends at or after that
+     * position. Either the epoch was lost, or the replica was copied after compaction had removed all of its batches.
+     *
+     * @param isCompacted whether the log's batches have shown the latter
+     */
+    record MissingEpoch(InputPosition position, int precedingEpoch, boolean isCompacted) {}
 
     boolean isInFlight;
     /** Orders the cursors by their last response with batches. */
@@ -38,11 +50,46 @@ final class PartitionState {
     /** When the metadata was first seen to be older than the position, or 0. */
     long staleSinceMs;
 
-    /** A position whose leader epoch compaction has removed from the log, and the preceding epoch. */
-    @Nullable
-    InputPosition compactedPosition;
+    /** Until then, requests name no rack, so that the leader answers them itself. */
+    long leaderOnlyUntilMs;
 
-    int precedingEpoch;
+    /** Holds for the log of {@link #leader} only. */
+    @Nullable
+    MissingEpoch missingEpoch;
+
+    // Any thread reads these.
+    volatile long highWatermark = -1;
+    private volatile long unservedSinceMs = NEVER;
+    private volatile int brokerId = Cursor.Stall.NO_BROKER;
+    private volatile @Nullable String lastError;
+
+    /** Notes that the cursor needs a response of {@code targetBrokerId} now. */
+    void recordAttempt(int targetBrokerId, long nowMs) {
+        if (brokerId != targetBrokerId) {
+            brokerId = targetBrokerId;
+            lastError = null;
+        }
+        if (unservedSinceMs == NEVER) {
+            unservedSinceMs = nowMs;
+        }
+    }
+
+    void recordError(String error) {
+        lastError = error;
+    }
+
+    void recordSuccess() {
+        unservedSinceMs = NEVER;
+        lastError = null;
+    }
+
+    /** Thread-safe. */
+    Cursor.@Nullable Stall getStall(long nowMs) {
+        long durationMs = nowMs - unservedSinceMs;
+        return durationMs < Cursor.MIN_STALL_MS
+                ? null
+                : new Cursor.Stall(durationMs, brokerId, Objects.requireNonNullElse(lastError, "no response"));
+    }
 
     /** Returns whether the backoff has ended. It stays ended, even if the wall clock {@code nowMs} is set back. */
     boolean pollBackoff(long nowMs) {
@@ -55,6 +102,11 @@ final class PartitionState {
         if (position.offset() == LogReader.EARLIEST) {
             return new InputPosition(startOffset, -1);
         }
-        return position.equals(compactedPosition) ? new InputPosition(position.offset(), precedingEpoch) : position;
+        if (missingEpoch == null || !missingEpoch.position().equals(position)) {
+            return position;
+        }
+        return missingEpoch.isCompacted()
+                ? new InputPosition(position.offset(), missingEpoch.precedingEpoch())
+                : new InputPosition(position.offset() - 1, -1);
     }
 }

@@ -2,8 +2,10 @@ package dev.attest.log.kafka.fetch;
 
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
+import dev.attest.log.PositionLostException.Divergence;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
+import dev.attest.log.kafka.fetch.PartitionState.MissingEpoch;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.TopicIndex;
 import dev.attest.store.InputPosition;
@@ -24,10 +26,15 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what each partition's part of a response means for its cursor: batches, a retry or a failure. */
 final class ResponseHandler {
+    /** How long a partition is read from its leader after a follower has failed to serve it. */
+    private static final long LEADER_ONLY_MS = 30_000;
+
     private final BrokerConnections connections;
     private final BatchFilter filter = new BatchFilter();
     private long serviceCount;
@@ -49,6 +56,11 @@ final class ResponseHandler {
             QueueCursor cursor = demand.cursor();
             PartitionData data = results.get(new TopicIndex(cursor.state.topicId, cursor.partition.partition()));
             if (data == null) {
+                if (response.throttleTimeMs() > 0 && results.isEmpty()) {
+                    cursor.state.recordError("throttled by a quota for " + response.throttleTimeMs() + " ms");
+                } else {
+                    cursor.state.recordSuccess();
+                }
                 continue;
             }
             fetchedBytes += FetchResponse.recordsSize(data);
@@ -79,8 +91,8 @@ final class ResponseHandler {
         }
     }
 
-    void retryAll(List<Demand> demands) {
-        demands.forEach(demand -> retryLater(demand.cursor().state));
+    void retryAll(List<Demand> demands, String cause) {
+        demands.forEach(demand -> retryLater(demand.cursor().state, cause));
     }
 
     /**
@@ -103,25 +115,64 @@ final class ResponseHandler {
         InputPosition position = state.resolvePosition(demand.position());
         Errors error = Errors.forCode(data.errorCode());
         if (error == Errors.OFFSET_OUT_OF_RANGE) {
-            handleLostPosition(demand, "it is outside the partition's offset range, or its leader epoch is unknown");
+            handleLostPosition(
+                    demand, "it is outside the partition's offset range, or its leader epoch is unknown", null);
         } else if (error != Errors.NONE) {
             handleError(cursor, error);
         } else if (FetchResponse.isDivergingEpoch(data)) {
-            FetchResponseData.EpochEndOffset common = data.divergingEpoch();
-            if (common.endOffset() < position.offset()) {
-                handleLostPosition(
-                        demand, "the log diverged at offset " + common.endOffset() + ", after epoch " + common.epoch());
-            } else {
-                // A replica that was copied after compaction knows only the epochs that still have batches.
-                state.compactedPosition = demand.position();
-                state.precedingEpoch = common.epoch();
-            }
+            handleDivergence(demand, data.divergingEpoch());
         } else if (FetchResponse.isPreferredReplica(data)) {
             state.readReplicaId = data.preferredReadReplica();
             state.readReplicaExpiryMs =
                     BrokerConnections.getNowMs() + connections.getMetadata().metadataExpireMs();
         } else {
-            addBatches(demand, position, data);
+            state.recordSuccess();
+            state.highWatermark = data.highWatermark();
+            MissingEpoch missing = state.missingEpoch;
+            if (missing != null && !missing.isCompacted() && missing.position().equals(demand.position())) {
+                verifyCompaction(demand, missing, data);
+            } else {
+                addBatches(demand, position, data);
+            }
+        }
+    }
+
+    /** {@code common} is the log's last epoch up to that of the position, and the start of its next one. */
+    private void handleDivergence(Demand demand, FetchResponseData.EpochEndOffset common) {
+        InputPosition position = demand.position();
+        PartitionState state = demand.cursor().state;
+        if (common.endOffset() >= position.offset() && state.readReplicaId == PartitionState.NO_REPLICA) {
+            state.missingEpoch = new MissingEpoch(position, common.epoch(), /* isCompacted= */ false);
+            state.leaderOnlyUntilMs = BrokerConnections.getNowMs() + LEADER_ONLY_MS;
+            return;
+        }
+        handleLostPosition(
+                demand,
+                "the log diverged at offset " + common.endOffset() + ", after epoch " + common.epoch(),
+                new Divergence(
+                        new InputPosition(common.endOffset(), common.epoch()),
+                        common.epoch() == position.leaderEpoch()));
+    }
+
+    /**
+     * {@code data} starts at the last offset that was read. Epochs never decrease along a log, so compaction can leave
+     * only later epochs from there on. A batch of an earlier one belongs to another history.
+     */
+    private void verifyCompaction(Demand demand, MissingEpoch missing, PartitionData data) {
+        InputPosition position = missing.position();
+        RecordBatch first = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
+        if (first == null) {
+            demand.cursor().addResponse(position, List.of(), data.lastStableOffset());
+        } else if (first.partitionLeaderEpoch() > position.leaderEpoch() && first.baseOffset() >= position.offset()) {
+            demand.cursor().state.missingEpoch =
+                    new MissingEpoch(position, missing.precedingEpoch(), /* isCompacted= */ true);
+        } else {
+            handleLostPosition(
+                    demand,
+                    "the log diverged: it lacks leader epoch " + position.leaderEpoch() + ", and has epoch "
+                            + first.partitionLeaderEpoch() + " at offset " + first.lastOffset(),
+                    new Divergence(
+                            new InputPosition(position.offset(), missing.precedingEpoch()), /* isExact= */ false));
         }
     }
 
@@ -151,17 +202,19 @@ final class ResponseHandler {
         }
     }
 
-    private void handleLostPosition(Demand demand, String reason) {
+    private void handleLostPosition(Demand demand, String reason, @Nullable Divergence divergence) {
         QueueCursor cursor = demand.cursor();
         if (cursor.state.readReplicaId != PartitionState.NO_REPLICA) {
             // Only the leader's answer is final.
-            retryLater(cursor.state);
+            retryLater(cursor.state, reason);
         } else if (demand.position().offset() == LogReader.EARLIEST) {
             cursor.state.startOffset = LogReader.EARLIEST;
-            retryLater(cursor.state);
+            retryLater(cursor.state, reason);
         } else {
-            cursor.fail(new PositionLostException("Offset " + demand.position().offset() + " of " + cursor.partition
-                    + " is not in the log: " + reason));
+            cursor.fail(new PositionLostException(
+                    "Offset " + demand.position().offset() + " of " + cursor.partition + " is not in the log: "
+                            + reason,
+                    divergence));
         }
     }
 
@@ -175,10 +228,14 @@ final class ResponseHandler {
         if (error.exception() instanceof InvalidMetadataException) {
             connections.refreshMetadata();
         }
-        retryLater(cursor.state);
+        retryLater(cursor.state, error.name());
     }
 
-    private void retryLater(PartitionState state) {
+    private void retryLater(PartitionState state, String cause) {
+        state.recordError(cause);
+        if (state.readReplicaId != PartitionState.NO_REPLICA) {
+            state.leaderOnlyUntilMs = BrokerConnections.getNowMs() + LEADER_ONLY_MS;
+        }
         state.readReplicaId = PartitionState.NO_REPLICA;
         backOff(state);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
+import dev.attest.log.PositionLostException.Divergence;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
 import dev.attest.log.kafka.protocol.BrokerConnections;
@@ -16,11 +17,14 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,10 +46,26 @@ class ResponseHandlerTest {
     void epochThatCompactionRemovedIsValidatedAsThePrecedingOne() {
         QueueCursor cursor = openCursor(POSITION);
         respond(createDivergence(3, POSITION.offset()));
+        respond(createBatch(12, 6));
         assertThat(cursor.poll()).isNull();
         assertThat(cursor.state.resolvePosition(POSITION)).isEqualTo(new InputPosition(10, 3));
         respond(createDivergence(3, POSITION.offset() - 1));
         assertThatThrownBy(cursor::poll).isInstanceOf(PositionLostException.class);
+    }
+
+    @Test
+    void epochWhoseOffsetsHoldAnEarlierEpochIsLost() {
+        QueueCursor cursor = openCursor(POSITION);
+        respond(createDivergence(3, 200));
+        respond(createBatch(cursor.state.resolvePosition(POSITION).offset(), 3));
+        assertDivergence(cursor, new Divergence(new InputPosition(10, 3), false));
+    }
+
+    @Test
+    void truncatedEpochNamesThePointOfDivergence() {
+        QueueCursor cursor = openCursor(POSITION);
+        respond(createDivergence(5, 7));
+        assertDivergence(cursor, new Divergence(new InputPosition(7, 5), true));
     }
 
     @Test
@@ -112,6 +132,18 @@ class ResponseHandlerTest {
     private static PartitionData createDivergence(int epoch, long endOffset) {
         return new PartitionData()
                 .setDivergingEpoch(new EpochEndOffset().setEpoch(epoch).setEndOffset(endOffset));
+    }
+
+    private static PartitionData createBatch(long offset, int epoch) {
+        return new PartitionData()
+                .setRecords(MemoryRecords.withRecords(offset, Compression.NONE, epoch, new SimpleRecord(new byte[1])));
+    }
+
+    private static void assertDivergence(QueueCursor cursor, Divergence expected) {
+        assertThatThrownBy(cursor::poll)
+                .isInstanceOfSatisfying(
+                        PositionLostException.class,
+                        lost -> assertThat(lost.getDivergence()).isEqualTo(expected));
     }
 
     private static PartitionData createError(Errors error) {
