@@ -4,9 +4,11 @@ import dev.attest.control.ControlRecord.Beacon;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.Level;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.UnsupportedFormatException;
 import java.nio.charset.StandardCharsets;
@@ -19,15 +21,20 @@ import java.util.stream.Stream;
 
 /**
  * The bytes of control records. A key is UTF-8 text. A value is a format version byte, a type byte, and the record's
- * components in declaration order as {@link WireWriter} writes them.
+ * components in declaration order as {@link WireWriter} writes them. A record has the lowest version that can hold it,
+ * so one with a tagged field or a type above 5 may be written only at feature level 2.
  */
 public final class ControlCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_FORMAT_VERSION = 2;
     private static final int CLAIM = 1;
     private static final int PLACEMENT = 2;
     private static final int HALT = 3;
     private static final int BEACON = 4;
     private static final int IDENTITY = 5;
+    private static final int LEVEL = 6;
+
+    /** A reader skips an unknown type from this one on, and refuses a lower one. */
+    private static final int FIRST_OPTIONAL_TYPE = 32;
 
     private ControlCodec() {}
 
@@ -41,6 +48,8 @@ public final class ControlCodec {
             key = "halt/" + halt.partition();
         } else if (record instanceof Beacon) {
             key = "beacon";
+        } else if (record instanceof Level level) {
+            key = "level/" + level.level().getNumber();
         } else {
             // Keyed by content: compaction merges equal identities and keeps conflicting ones.
             key = "identity/" + UUID.nameUUIDFromBytes(encodeValue(record));
@@ -49,7 +58,7 @@ public final class ControlCodec {
     }
 
     public static byte[] encodeValue(ControlRecord record) {
-        WireWriter writer = new WireWriter(FORMAT_VERSION);
+        WireWriter writer = new WireWriter(selectFormatVersion(record));
         if (record instanceof Claim claim) {
             writer.writeLong(CLAIM)
                     .writeLong(claim.partition())
@@ -67,6 +76,8 @@ public final class ControlCodec {
             writer.writeLong(HALT).writeLong(halt.partition()).writeString(halt.reason());
         } else if (record instanceof Beacon beacon) {
             writer.writeLong(BEACON).writeBytes(beacon.payload());
+        } else if (record instanceof Level level) {
+            writer.writeLong(LEVEL).writeLong(level.level().getNumber());
         } else if (record instanceof Identity identity) {
             writer.writeLong(IDENTITY)
                     .writeString(identity.clusterId())
@@ -80,8 +91,14 @@ public final class ControlCodec {
                             store -> writer.writeString(store.getKey())
                                     .writeEnum(store.getValue().kind())
                                     .writeLong(store.getValue().windowSeconds()));
+        } else {
+            throw new IllegalArgumentException("cannot encode " + record);
         }
         return writer.toByteArray();
+    }
+
+    private static int selectFormatVersion(ControlRecord record) {
+        return record instanceof Level ? 2 : 1;
     }
 
     /**
@@ -91,8 +108,11 @@ public final class ControlCodec {
      * @throws UnsupportedFormatException if its format version is newer than this release
      */
     public static ControlRecord decodeValue(byte[] value) {
-        WireReader reader = new WireReader("control record", value, FORMAT_VERSION);
+        WireReader reader = new WireReader("control record", value, MAX_FORMAT_VERSION);
         int type = reader.readCount();
+        if (type >= FIRST_OPTIONAL_TYPE) {
+            return new ControlRecord.Unknown(type);
+        }
         ControlRecord record = switch (type) {
             case CLAIM ->
                 new Claim(
@@ -117,7 +137,8 @@ public final class ControlCodec {
                                 reader,
                                 name -> new StoreDefinition(
                                         name, reader.readEnum(StoreDefinition.Kind.class), reader.readLong())));
-            default -> throw new CorruptionException("control record has unknown type " + type);
+            case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
+            default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };
         reader.checkEnd();
         return record;

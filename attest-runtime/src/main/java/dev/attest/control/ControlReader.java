@@ -7,6 +7,7 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -65,6 +66,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
         if (scheduling.getNowMs() - lastBatchMs > RELOAD_AFTER_MS) {
             cursor.close();
             loading = new ControlState();
+            loading.raiseFeatureLevel(visible.getFeatureLevel());
             cursor = openCursor();
         }
         try {
@@ -112,6 +114,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     @Override
     public List<ControlRecord.Identity> getIdentities() {
         return visible.getIdentities();
+    }
+
+    @Override
+    public FeatureLevel getFeatureLevel() {
+        return visible.getFeatureLevel();
     }
 
     @Override

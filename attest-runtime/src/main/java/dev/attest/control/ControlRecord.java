@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.SortedMap;
@@ -35,6 +36,12 @@ public sealed interface ControlRecord {
     /** Pins the cluster, the topics and the stores. Every live identity record binds every worker. */
     record Identity(String clusterId, SortedMap<String, PinnedTopic> topics, SortedMap<String, StoreDefinition> stores)
             implements ControlRecord {}
+
+    /** Raises the feature level. Each level has its own key and is never tombstoned; the highest one counts. */
+    record Level(FeatureLevel level) implements ControlRecord {}
+
+    /** A record of a later release that this release may skip. It is never written. */
+    record Unknown(int type) implements ControlRecord {}
 
     /** A topic as an {@link Identity} pins it. */
     record PinnedTopic(UUID id, int partitionCount) {}

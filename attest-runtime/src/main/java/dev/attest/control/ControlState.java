@@ -6,6 +6,7 @@ import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.log.Cursor;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class ControlState implements ControlView {
     private volatile List<Identity> identities = List.of();
     private volatile List<Logged<Beacon>> beacons = List.of();
     private volatile @Nullable String readError;
+    private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
     private volatile long position;
     private volatile long taskChangePosition;
 
@@ -98,12 +100,25 @@ public final class ControlState implements ControlView {
                     new ArrayList<>(beacons.subList(beacons.size() < RECENT_BEACON_COUNT ? 0 : 1, beacons.size()));
             recent.add(new Logged<>(value, logged.offset()));
             beacons = isLive ? List.copyOf(recent) : List.of();
+        } else if (record instanceof ControlRecord.Level level) {
+            raiseFeatureLevel(level.level());
         } else if (record instanceof Identity identity) {
             identities = Stream.concat(
                             identities.stream().filter(other -> !other.equals(identity)),
                             isLive ? Stream.of(identity) : Stream.empty())
                     .toList();
         }
+    }
+
+    void raiseFeatureLevel(FeatureLevel level) {
+        if (level.isAtLeast(featureLevel)) {
+            featureLevel = level;
+        }
+    }
+
+    @Override
+    public FeatureLevel getFeatureLevel() {
+        return featureLevel;
     }
 
     /** Returns why a live record could not be read, or null. Such a record can be a claim. */

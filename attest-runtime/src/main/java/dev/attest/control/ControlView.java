@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.store.FeatureLevel;
 import java.util.List;
 
 /** The control topic, as far as this process has read it. Thread-safe. */
@@ -17,4 +18,9 @@ public interface ControlView {
     List<Logged<ControlRecord.Beacon>> getRecentBeacons();
 
     List<ControlRecord.Identity> getIdentities();
+
+    /** Returns which formats may be written. It never decreases. */
+    default FeatureLevel getFeatureLevel() {
+        return FeatureLevel.LEVEL_1;
+    }
 }

@@ -3,8 +3,11 @@ package dev.attest.control;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.TaggedFields;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -12,15 +15,24 @@ import java.util.stream.Stream;
 public final class WireReader {
     private final String messageName;
     private final ByteReader input;
+    private final int formatVersion;
+    private TaggedFields taggedFields = TaggedFields.EMPTY;
 
-    public WireReader(String messageName, byte[] message, int formatVersion) {
+    /** Starts to read a message of a version from 1 to {@code maxFormatVersion}. */
+    public WireReader(String messageName, byte[] message, int maxFormatVersion) {
         this.messageName = messageName;
         input = new ByteReader(message);
-        int actualVersion = input.readByte();
-        if (actualVersion != formatVersion) {
-            throw new UnsupportedFormatException(messageName + " has format version " + actualVersion
-                    + "; this release reads version " + formatVersion);
+        formatVersion = input.readByte();
+        if (formatVersion < 1 || formatVersion > maxFormatVersion) {
+            throw new UnsupportedFormatException(messageName + " has format version " + formatVersion
+                    + "; this release reads up to version " + maxFormatVersion);
         }
+    }
+
+    private WireReader(WireReader message, ByteReader field) {
+        messageName = message.messageName;
+        formatVersion = message.formatVersion;
+        input = field;
     }
 
     public long readLong() {
@@ -58,8 +70,22 @@ public final class WireReader {
         return Stream.generate(readElement).limit(input.readCount()).toList();
     }
 
-    public void checkEnd() {
+    /**
+     * Reads the tagged fields, if the message's version has them, and checks that nothing follows.
+     *
+     * @throws UnsupportedFormatException if a required field is not among {@code knownTags}
+     */
+    public void checkEnd(TaggedFields.Tag... knownTags) {
+        if (formatVersion >= 2) {
+            taggedFields = TaggedFields.readFrom(input, messageName, knownTags);
+        }
         input.requireEnd();
+    }
+
+    /** Returns the value of {@code tag}, if the message has it. Call it after {@link #checkEnd}. */
+    public <T> Optional<T> readTagged(TaggedFields.Tag tag, Function<WireReader, T> readValue) {
+        return Optional.ofNullable(taggedFields.findField(tag))
+                .map(field -> readValue.apply(new WireReader(this, field)));
     }
 
     private int readBounded(int maximum) {

@@ -1,19 +1,41 @@
 package dev.attest.control;
 
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.TaggedFields;
 import java.util.Collection;
 import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
  * Writes a control or heartbeat message: a format version byte, then fields. Integers are zigzag varints, enums are
- * ordinals, and strings, byte arrays and lists follow their length.
+ * ordinals, and strings, byte arrays and lists follow their length. From version 2 on, {@link TaggedFields} end it.
  */
 public final class WireWriter {
     private final ByteWriter output = new ByteWriter(128);
+    private final boolean hasTaggedFields;
+    private TaggedFields taggedFields = TaggedFields.EMPTY;
 
     public WireWriter(int formatVersion) {
         output.writeByte(formatVersion);
+        hasTaggedFields = formatVersion >= 2;
+    }
+
+    /** Starts the value of a tagged field, which has no version of its own. */
+    private WireWriter() {
+        hasTaggedFields = false;
+    }
+
+    /** Adds a tagged field. A message of version 1 omits an optional one, and cannot have a required one. */
+    public WireWriter writeTagged(TaggedFields.Tag tag, Consumer<WireWriter> writeValue) {
+        if (hasTaggedFields) {
+            WireWriter value = new WireWriter();
+            writeValue.accept(value);
+            taggedFields = taggedFields.withField(
+                    tag, field -> field.writeBytes(value.output.getArray(), 0, value.output.getLength()));
+        } else if (tag.isRequired()) {
+            throw new IllegalStateException("format version 1 cannot hold required tag " + tag.number());
+        }
+        return this;
     }
 
     public WireWriter writeLong(long value) {
@@ -52,6 +74,12 @@ public final class WireWriter {
     }
 
     public byte[] toByteArray() {
-        return output.toByteArray();
+        int length = output.getLength();
+        if (hasTaggedFields) {
+            taggedFields.writeTo(output);
+        }
+        byte[] message = output.toByteArray();
+        output.truncate(length);
+        return message;
     }
 }

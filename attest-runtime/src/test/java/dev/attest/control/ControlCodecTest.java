@@ -51,10 +51,10 @@ class ControlCodecTest {
     @Test
     void newerFormatIsNamed() {
         byte[] value = ControlCodec.encodeValue(RECORDS.get(0));
-        value[0] = 2;
+        value[0] = 3;
         assertThatThrownBy(() -> ControlCodec.decodeValue(value))
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
     }
 
     @Test
