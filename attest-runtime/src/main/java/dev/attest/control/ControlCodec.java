@@ -11,7 +11,9 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.io.TaggedFields;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +37,8 @@ public final class ControlCodec {
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
     private static final int FIRST_OPTIONAL_TYPE = 32;
+
+    private static final TaggedFields.Tag PLACEMENT_TARGET = TaggedFields.Tag.createOptional(1);
 
     private ControlCodec() {}
 
@@ -72,6 +76,9 @@ public final class ControlCodec {
                     .writeList(Stream.ofNullable(placement.owner()).toList(), writer::writeWorker)
                     .writeList(placement.standbys(), writer::writeWorker)
                     .writeList(placement.revokedClaims(), writer::writeLong);
+            if (!placement.target().isEmpty()) {
+                writer.writeTagged(PLACEMENT_TARGET, field -> field.writeList(placement.target(), field::writeWorker));
+            }
         } else if (record instanceof Halt halt) {
             writer.writeLong(HALT).writeLong(halt.partition()).writeString(halt.reason());
         } else if (record instanceof Beacon beacon) {
@@ -98,7 +105,11 @@ public final class ControlCodec {
     }
 
     private static int selectFormatVersion(ControlRecord record) {
-        return record instanceof Level ? 2 : 1;
+        return record instanceof Level
+                        || (record instanceof Placement placement
+                                && !placement.target().isEmpty())
+                ? 2
+                : 1;
     }
 
     /**
@@ -141,6 +152,15 @@ public final class ControlCodec {
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };
         reader.checkEnd();
+        if (record instanceof Placement placement) {
+            return new Placement(
+                    placement.partition(),
+                    placement.owner(),
+                    placement.standbys(),
+                    placement.revokedClaims(),
+                    reader.readTagged(PLACEMENT_TARGET, field -> field.readList(field::readWorker))
+                            .orElse(List.of()));
+        }
         return record;
     }
 

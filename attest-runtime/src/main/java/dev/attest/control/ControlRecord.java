@@ -22,9 +22,20 @@ public sealed interface ControlRecord {
      *
      * @param standbys the workers that keep a copy up to date, targets of planned moves included
      * @param revokedClaims the offsets of the claims whose sessions the owner may fence
+     * @param target the planned owner and then the planned standbys, or empty if they are the actual ones. It must be
+     *     empty at feature level 1
      */
-    record Placement(int partition, @Nullable WorkerId owner, List<WorkerId> standbys, List<Long> revokedClaims)
-            implements ControlRecord {}
+    record Placement(
+            int partition,
+            @Nullable WorkerId owner,
+            List<WorkerId> standbys,
+            List<Long> revokedClaims,
+            List<WorkerId> target)
+            implements ControlRecord {
+        public Placement(int partition, @Nullable WorkerId owner, List<WorkerId> standbys, List<Long> revokedClaims) {
+            this(partition, owner, standbys, revokedClaims, List.of());
+        }
+    }
 
     /** A finding against the log. It stops every copy of the task until an operator writes its tombstone. */
     record Halt(int partition, String reason) implements ControlRecord {}
