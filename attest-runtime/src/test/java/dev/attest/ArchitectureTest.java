@@ -51,7 +51,7 @@ class ArchitectureTest {
                         "..commit..",
                         "..control..",
                         "..execution..",
-                        "..ownership..",
+                        "..protocol..",
                         "..placement..",
                         "..task..")
                 .should()

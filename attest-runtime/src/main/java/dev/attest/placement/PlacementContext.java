@@ -5,7 +5,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
-import dev.attest.ownership.OwnershipContext;
+import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.WorkerSettings;

@@ -4,7 +4,7 @@ import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
-import dev.attest.ownership.ClaimRemoval;
+import dev.attest.protocol.ClaimRemoval;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.OffsetRange;
-import dev.attest.ownership.Lease;
+import dev.attest.protocol.SessionClaim;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
 import java.util.Objects;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Acquisition {
     private static final Logger LOGGER = LoggerFactory.getLogger(Acquisition.class);
 
-    private final Lease lease;
+    private final SessionClaim claim;
     private final Follower follower;
     private final LocalCopy copy;
     private final Changelog changelog;
@@ -36,14 +36,14 @@ final class Acquisition {
 
     /** {@code initialAppliedCount} is the follower's count when the copy last was a standby, or 0. */
     Acquisition(
-            Lease lease,
+            SessionClaim claim,
             Follower follower,
             long initialAppliedCount,
             LocalCopy copy,
             Changelog changelog,
             LogMonitor monitor,
             TaskHost host) {
-        this.lease = lease;
+        this.claim = claim;
         this.follower = follower;
         this.initialAppliedCount = initialAppliedCount;
         this.copy = copy;
@@ -55,15 +55,15 @@ final class Acquisition {
         startMs = host.getNowMs();
     }
 
-    Lease getLease() {
-        return lease;
+    SessionClaim getClaim() {
+        return claim;
     }
 
     Follower getFollower() {
         return follower;
     }
 
-    /** Returns whether the lease must be released before another attempt. */
+    /** Returns whether the claim must be released before another attempt. */
     boolean hasFailed() {
         return hasFailed;
     }
@@ -76,13 +76,13 @@ final class Acquisition {
     /** Advances the acquisition and returns the verified state at its end. */
     @Nullable
     VerifiedState poll() {
-        Lease.Status status = lease.poll();
-        hasFailed =
-                status == Lease.Status.FAILED || (barrierAppend != null && barrierAppend.isCompletedExceptionally());
+        SessionClaim.Status status = claim.poll();
+        hasFailed = status == SessionClaim.Status.FAILED
+                || (barrierAppend != null && barrierAppend.isCompletedExceptionally());
         if (hasFailed) {
             return null;
         }
-        if (status == Lease.Status.EXCLUSIVE && barrierAppend == null) {
+        if (status == SessionClaim.Status.EXCLUSIVE && barrierAppend == null) {
             appendBarrier();
         }
         long barrierOffset =
@@ -112,11 +112,11 @@ final class Acquisition {
                 fencedMs - startMs,
                 host.getNowMs() - startMs);
         return VerifiedState.verify(
-                lease, copy, changelog, offsets.getResult().start(), follower.getAppliedCount() - initialAppliedCount);
+                claim, copy, changelog, offsets.getResult().start(), follower.getAppliedCount() - initialAppliedCount);
     }
 
     private void appendBarrier() {
-        Barrier barrier = new Barrier(host.createId(), lease.getClaimOffset());
+        Barrier barrier = new Barrier(host.createId(), claim.getClaimOffset());
         copy.open();
         commitBeforeBarrier = copy.getLastCommit();
         follower.expectBarrier(barrier);

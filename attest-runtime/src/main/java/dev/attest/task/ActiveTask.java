@@ -2,9 +2,9 @@ package dev.attest.task;
 
 import dev.attest.changelog.ChainCheck;
 import dev.attest.commit.Participant;
-import dev.attest.ownership.Lease;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.protocol.SessionClaim;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
@@ -23,7 +23,7 @@ final class ActiveTask implements Participant {
     /** A commit whose offset shows that the changelog has lost its tail, and the halt that reports it. */
     private record LostTail(CommittedRecord record, Request<Long> publication) {}
 
-    private final Lease lease;
+    private final SessionClaim claim;
     private final TaskStore store;
     private final WriteBuffer buffer;
     private final Execution execution;
@@ -44,7 +44,7 @@ final class ActiveTask implements Participant {
         this.changelog = changelog;
         this.host = host;
         this.context = context;
-        lease = state.getLease();
+        claim = state.getClaim();
         store = state.takeStore();
         buffer = store.openWriteBuffer(context.program().getStores());
         context.listener().onVerified(changelog.partition(), store);
@@ -64,8 +64,8 @@ final class ActiveTask implements Participant {
                         input -> context.requestOffsets(input, host)));
     }
 
-    Lease getLease() {
-        return lease;
+    SessionClaim getClaim() {
+        return claim;
     }
 
     Execution getExecution() {
@@ -124,7 +124,7 @@ final class ActiveTask implements Participant {
     /** Commits what is staged, and returns whether this task has no undecided transaction in a live session. */
     boolean pollLastCommit() {
         checkStore();
-        if (lease.poll() == Lease.Status.FAILED) {
+        if (claim.poll() == SessionClaim.Status.FAILED) {
             return true;
         }
         enlistStagedWork();
@@ -161,12 +161,12 @@ final class ActiveTask implements Participant {
     public @Nullable Share seal() {
         isEnlisted = false;
         enlistedBytes = 0;
-        if (isAbandoned || lease.getSession().hasEnded() || !execution.hasStagedProgress()) {
+        if (isAbandoned || claim.getSession().hasEnded() || !execution.hasStagedProgress()) {
             return null;
         }
         try {
             Execution.Staged staged = execution.drain();
-            CommitRecord record = buffer.seal(lease.getSession().getId(), lease.getClaimOffset(), staged.progress());
+            CommitRecord record = buffer.seal(claim.getSession().getId(), claim.getClaimOffset(), staged.progress());
             List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;
             return new Share(staged.outputs(), record, parts);

@@ -7,7 +7,7 @@ package dev.attest.task;
 sealed interface Phase {
     PhaseName getName();
 
-    default boolean holdsLease() {
+    default boolean holdsClaim() {
         return this instanceof Acquiring || this instanceof Running || this instanceof Suspended;
     }
 

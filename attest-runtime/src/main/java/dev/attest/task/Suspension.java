@@ -1,16 +1,16 @@
 package dev.attest.task;
 
-import dev.attest.ownership.Lease;
+import dev.attest.protocol.SessionClaim;
 import org.jspecify.annotations.Nullable;
 
-/** Gives up a lease: only after the task's last transaction is confirmed, or together with a fence of the session. */
+/** Gives up a claim: only after the task's last transaction is confirmed, or together with a fence of the session. */
 final class Suspension {
-    private final Lease lease;
+    private final SessionClaim claim;
     private @Nullable ActiveTask task;
     private @Nullable Fault fault;
 
-    Suspension(Lease lease, @Nullable ActiveTask task) {
-        this.lease = lease;
+    Suspension(SessionClaim claim, @Nullable ActiveTask task) {
+        this.claim = claim;
         this.task = task;
     }
 
@@ -40,6 +40,6 @@ final class Suspension {
             task.close();
             task = null;
         }
-        return lease.release();
+        return claim.release();
     }
 }

@@ -7,9 +7,9 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
-import dev.attest.ownership.LateClaims;
-import dev.attest.ownership.Lease;
 import dev.attest.program.ProcessingException;
+import dev.attest.protocol.LateClaims;
+import dev.attest.protocol.SessionClaim;
 import dev.attest.runtime.Backoff;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
@@ -101,8 +101,8 @@ public final class Task {
         }
     }
 
-    public boolean holdsLease() {
-        return phase.holdsLease();
+    public boolean holdsClaim() {
+        return phase.holdsClaim();
     }
 
     public boolean isRunning() {
@@ -179,7 +179,7 @@ public final class Task {
         if (!isOwner) {
             reporter.markProgress();
         }
-        if (!phase.holdsLease()) {
+        if (!phase.holdsClaim()) {
             lateClaims.removeAll(control, host);
         }
         if (phase instanceof Halted halted) {
@@ -226,9 +226,9 @@ public final class Task {
                     claimedPlacementOffset = placement.offset();
                     host.getCommitter().expectTask(partition);
                 }
-                Lease lease = new Lease(placement, session, host.createId(), context.ownership(), host);
+                SessionClaim claim = new SessionClaim(placement, session, host.createId(), context.ownership(), host);
                 return new Acquiring(new Acquisition(
-                        lease,
+                        claim,
                         follower,
                         following instanceof Standby ? previousAppliedCount : 0,
                         copy,
@@ -267,7 +267,7 @@ public final class Task {
     }
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
-        if (task.getLease().poll() == Lease.Status.FAILED) {
+        if (task.getClaim().poll() == SessionClaim.Status.FAILED) {
             return leavePhase(null, host);
         }
         // Moving tasks off a disk that is only slow would overload the next one.
@@ -327,10 +327,10 @@ public final class Task {
     private Phase leavePhase(@Nullable Fault fault, TaskHost host) {
         Suspension suspension;
         if (phase instanceof Running running) {
-            suspension = new Suspension(running.task().getLease(), running.task());
+            suspension = new Suspension(running.task().getClaim(), running.task());
         } else if (phase instanceof Acquiring acquiring) {
             acquiring.acquisition().getFollower().close();
-            suspension = new Suspension(acquiring.acquisition().getLease(), null);
+            suspension = new Suspension(acquiring.acquisition().getClaim(), null);
         } else if (phase instanceof Suspended suspended) {
             suspension = suspended.suspension();
         } else {

@@ -4,7 +4,7 @@ import dev.attest.commit.Committer;
 import dev.attest.commit.InputDeferral;
 import dev.attest.commit.Session;
 import dev.attest.log.LogReader;
-import dev.attest.ownership.OwnershipContext;
+import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.task.Task;
@@ -117,7 +117,7 @@ final class TaskLoop extends Loop {
             if (!areAllDue && !hosted.isDue(startMs)) {
                 continue;
             }
-            restoreBudget.startTask(hosted.task.holdsLease(), startMs);
+            restoreBudget.startTask(hosted.task.holdsClaim(), startMs);
             hasLeavingTask |= hosted.stepTask();
             boolean isExhausted = restoreBudget.finishTask(updateTime());
             if (nextFirstIndex < 0 && (isExhausted || committer.isFull())) {
@@ -158,7 +158,7 @@ final class TaskLoop extends Loop {
         OwnershipContext ownership = context.ownership();
         return tasks.stream()
                 .map(hosted -> hosted.task)
-                .anyMatch(task -> task.holdsLease()
+                .anyMatch(task -> task.holdsClaim()
                         || ownership.control().getTask(task.getPartition()).isOwner(ownership.worker()));
     }
 
@@ -215,7 +215,7 @@ final class TaskLoop extends Loop {
             if (!task.isEventDriven()) {
                 joinNextStep();
             }
-            if (task.holdsLease() && !task.isRunning()) {
+            if (task.holdsClaim() && !task.isRunning()) {
                 // The first commit after an acquisition must not wait for a fetch.
                 deferral.suspend();
             }

@@ -8,9 +8,9 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
-import dev.attest.ownership.Fencer;
-import dev.attest.ownership.Lease;
-import dev.attest.ownership.OwnershipContext;
+import dev.attest.protocol.Fencer;
+import dev.attest.protocol.OwnershipContext;
+import dev.attest.protocol.SessionClaim;
 import dev.attest.runtime.Loop;
 import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
@@ -25,8 +25,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
-/** Releases the lease of a session that has ended during a transaction. Without a claim, no successor fences it. */
-class LeaseTest {
+/** Releases the claim of a session that has ended during a transaction. Without a claim, no successor fences it. */
+class SessionClaimTest {
     private static final TopicPartition CONTROL = new TopicPartition("control", 0);
     private static final TopicPartition CHANGELOG = new TopicPartition("changelog", 0);
     private static final WorkerId WORKER = new WorkerId(new UUID(1, 1), new UUID(1, 2));
@@ -39,16 +39,16 @@ class LeaseTest {
     private final SimulatedPartition changelog;
     private final Host host;
     private final Session session;
-    private final Lease lease;
+    private final SessionClaim claim;
 
-    LeaseTest(RepetitionInfo repetition) {
+    SessionClaimTest(RepetitionInfo repetition) {
         scheduler = new Scheduler(repetition.getCurrentRepetition());
         cluster = createCluster(scheduler);
         log = cluster.connect();
         changelog = cluster.getPartition(CHANGELOG);
         host = new Host(log);
         session = new Session(new UUID(2, 1), log, host);
-        lease = acquireLease();
+        claim = acquireClaim();
     }
 
     @RepeatedTest(SEED_COUNT)
@@ -58,7 +58,7 @@ class LeaseTest {
         runUntil(() -> changelog.getOffsets().end() > 0);
         session.end("the test ends it");
         log.getConnection().setRoutesDown(route -> false);
-        runUntil(lease::release);
+        runUntil(claim::release);
 
         long barrierOffset = cluster.append(createRecord());
         scheduler.runFor(TIMEOUT_MS);
@@ -73,7 +73,7 @@ class LeaseTest {
         startCommit();
         log.getConnection().setMaxLatencyMs(0);
         session.end("the test ends it");
-        runUntil(lease::release);
+        runUntil(claim::release);
 
         long barrierOffset = cluster.append(createRecord());
         scheduler.runFor(Integer.MAX_VALUE);
@@ -87,11 +87,11 @@ class LeaseTest {
         startCommit();
         session.end("the test ends it");
         long reconnectAtMs = scheduler.getMonotonicMs() + TIMEOUT_MS / 10;
-        runUntil(() -> lease.release() || scheduler.getMonotonicMs() >= reconnectAtMs);
+        runUntil(() -> claim.release() || scheduler.getMonotonicMs() >= reconnectAtMs);
         assertThat(host.control.getTask(0).claims()).hasSize(1);
 
         log.getConnection().setRoutesDown(route -> false);
-        runUntil(lease::release);
+        runUntil(claim::release);
         runUntil(() -> host.control.getTask(0).claims().isEmpty());
     }
 
@@ -104,17 +104,17 @@ class LeaseTest {
         return cluster;
     }
 
-    private Lease acquireLease() {
+    private SessionClaim acquireClaim() {
         ControlWriter writer = new ControlWriter(log, CONTROL);
         var unused = writer.append(new ControlRecord.Placement(0, WORKER, List.of(), List.of()));
         runUntil(() -> session.isReady() && host.control.getTask(0).placement() != null);
-        Lease acquired = new Lease(
+        SessionClaim acquired = new SessionClaim(
                 host.control.getTask(0).placement(),
                 session,
                 new UUID(3, 1),
                 new OwnershipContext(WORKER, host.control, writer, new Fencer(log)),
                 host);
-        runUntil(() -> acquired.poll() == Lease.Status.EXCLUSIVE);
+        runUntil(() -> acquired.poll() == SessionClaim.Status.EXCLUSIVE);
         return acquired;
     }
 

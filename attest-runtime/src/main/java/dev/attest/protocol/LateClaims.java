@@ -1,4 +1,4 @@
-package dev.attest.ownership;
+package dev.attest.protocol;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.Logged;
@@ -18,7 +18,7 @@ public final class LateClaims {
         this.context = context;
     }
 
-    /** Advances the removal. The task holds no lease, and has read the tombstone of each earlier one. */
+    /** Advances the removal. The task holds no claim, and has read the tombstone of each earlier one. */
     public void removeAll(TaskControl task, Scheduling scheduling) {
         if (removal == null) {
             for (Logged<ControlRecord.Claim> claim : task.claims()) {

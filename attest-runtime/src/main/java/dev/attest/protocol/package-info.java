@@ -1,5 +1,5 @@
 /** Claims and fencing: at most one session can commit for a task. */
 @NullMarked
-package dev.attest.ownership;
+package dev.attest.protocol;
 
 import org.jspecify.annotations.NullMarked;

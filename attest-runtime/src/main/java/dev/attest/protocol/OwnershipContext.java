@@ -1,4 +1,4 @@
-package dev.attest.ownership;
+package dev.attest.protocol;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;

@@ -1,4 +1,4 @@
-package dev.attest.ownership;
+package dev.attest.protocol;
 
 import dev.attest.commit.Session;
 import dev.attest.control.ControlRecord;
@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * One claim of one session on one task, from its append to its tombstone. It has no time limit. It is exclusive once
  * every earlier live claim's session is fenced; it never fences a later claim.
  */
-public final class Lease {
+public final class SessionClaim {
     /** The results of {@link #poll}. */
     public enum Status {
         PENDING,
         EXCLUSIVE,
-        /** The append failed, the session ended, or an earlier claim may not be fenced. Release the lease. */
+        /** The append failed, the session ended, or an earlier claim may not be fenced. Release the claim. */
         FAILED
     }
 
@@ -36,7 +36,7 @@ public final class Lease {
     private @Nullable TaskControl checkedControl;
 
     /** Appends the claim, once. {@code session} is ready. */
-    public Lease(
+    public SessionClaim(
             Logged<ControlRecord.Placement> placement,
             Session session,
             UUID nonce,
@@ -53,7 +53,7 @@ public final class Lease {
         return session;
     }
 
-    /** Returns the claim's offset. Requires an exclusive lease. */
+    /** Returns the claim's offset. Requires an exclusive claim. */
     public long getClaimOffset() {
         return append.join();
     }
@@ -102,7 +102,7 @@ public final class Lease {
 
     /**
      * Advances the release and returns whether it is complete. Unless the session has ended, the caller has seen every
-     * transaction under this lease confirmed.
+     * transaction under this claim confirmed.
      */
     public boolean release() {
         if (release == null) {
