@@ -7,7 +7,15 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.attest.protocol.ExclusiveClaim;
+import dev.attest.protocol.PassedBarrier;
+import dev.attest.protocol.PendingBarrier;
+import dev.attest.protocol.SessionClaim;
+import dev.attest.protocol.VerifiedState;
+import dev.attest.protocol.Verifier;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.TaskStore;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +40,37 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyTheProtocolAppliesCommits() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.attest.protocol")
+                .should()
+                .callMethod(TaskStore.class, "apply", CommittedRecord.class)
+                .check(CLASSES);
+    }
+
+    @Test
+    void eachProofOfTheProtocolIsConstructedOnlyByItsStep() {
+        Map.of(
+                        ExclusiveClaim.class,
+                        SessionClaim.class,
+                        PendingBarrier.class,
+                        ExclusiveClaim.class,
+                        PassedBarrier.class,
+                        PendingBarrier.class,
+                        VerifiedState.class,
+                        Verifier.class)
+                .forEach((proof, step) -> noClasses()
+                        .that()
+                        .doNotHaveFullyQualifiedName(step.getName())
+                        .should()
+                        .callConstructorWhere(describe(
+                                "the target is " + proof.getSimpleName(),
+                                call -> call.getTargetOwner().isEquivalentTo(proof)))
+                        .check(CLASSES));
+    }
+
+    @Test
     void onlyTheKafkaLogCallsKafkaClients() {
         noClasses()
                 .that()
@@ -51,7 +90,7 @@ class ArchitectureTest {
                         "..commit..",
                         "..control..",
                         "..execution..",
-                        "..protocol..",
+                        "dev.attest.protocol..",
                         "..placement..",
                         "..task..")
                 .should()

@@ -2,7 +2,6 @@ package dev.attest.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.changelog.Barrier;
 import dev.attest.changelog.Changelog;
 import dev.attest.commit.Committer;
 import dev.attest.commit.Participant;
@@ -12,6 +11,9 @@ import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.program.Program;
+import dev.attest.protocol.Barriers;
+import dev.attest.protocol.Follower;
+import dev.attest.protocol.PendingBarrier;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
@@ -30,7 +32,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -51,27 +52,25 @@ class FollowerTest {
     void rebuildThatEndsAtALaterOwnersCommitPassesTheBarrierOnlyWhenComplete() {
         LogMonitor monitor = startMonitor();
         TaskStore otherOwners = createCopy(monitor).open();
-        Barrier barrier = new Barrier(new UUID(1, 1), 0);
+
         appendCommit(otherOwners);
-        long barrierOffset =
-                cluster.append(new ProducerRecord<>(partition.topic(), 0, barrier.encodeKey(), barrier.encodeValue()));
+        Changelog changelog = new Changelog(partition, log, log.openReader(LogReader.Purpose.CHANGELOG), host);
+        PendingBarrier barrier = Barriers.appendBarrier(changelog, program.getTopics(), this::runUntil);
         appendCommit(otherOwners);
         appendCommit(otherOwners);
         LocalCopy copy = createCopy(monitor);
-        Changelog changelog = new Changelog(partition, log, log.openReader(LogReader.Purpose.CHANGELOG), host);
 
         try (Follower follower = new Follower(copy, changelog, host)) {
             follower.expectBarrier(barrier);
-            follower.setBarrierOffset(barrierOffset);
 
             applyCommitsUpTo(follower, 2);
-            assertThat(follower.getPosition()).isGreaterThan(barrierOffset);
+            assertThat(follower.getPosition()).isGreaterThan(barrier.getOffset());
             assertThat(copy.open().isComplete()).isFalse();
-            assertThat(follower.hasPassedBarrier()).isFalse();
+            assertThat(follower.checkBarrier()).isNull();
 
             applyCommitsUpTo(follower, 3);
             assertThat(copy.open().isComplete()).isTrue();
-            assertThat(follower.hasPassedBarrier()).isTrue();
+            assertThat(follower.checkBarrier()).isNotNull();
         }
     }
 

@@ -46,8 +46,8 @@ public final class CommitReader implements AutoCloseable {
         }
     }
 
-    public boolean hasPassedBarrier() {
-        return hasPassedBarrier;
+    public boolean hasPassed(Barrier expected) {
+        return hasPassedBarrier && expected.equals(barrier);
     }
 
     /** Returns the offset after the last record read. */

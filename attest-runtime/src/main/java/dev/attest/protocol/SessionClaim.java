@@ -90,6 +90,18 @@ public final class SessionClaim {
         return Status.EXCLUSIVE;
     }
 
+    /** Advances the claim as {@link #poll} does, and returns the proof that it is exclusive, or null. */
+    public @Nullable ExclusiveClaim pollExclusive() {
+        return poll() == Status.EXCLUSIVE ? new ExclusiveClaim(this) : null;
+    }
+
+    /** Returns what a pending claim waits for. */
+    String describeWait() {
+        return earlierClaims == null
+                ? "its claim to be read back from the control topic"
+                : "the fence of an earlier session";
+    }
+
     @SuppressWarnings("ReferenceEquality") // The view returns the same instance until the task changes.
     private boolean checkClaim(TaskControl task) {
         if (task != checkedControl

@@ -4,7 +4,9 @@ import dev.attest.changelog.ChainCheck;
 import dev.attest.commit.Participant;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.SessionClaim;
+import dev.attest.protocol.VerifiedState;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
@@ -23,6 +25,7 @@ final class ActiveTask implements Participant {
     /** A commit whose offset shows that the changelog has lost its tail, and the halt that reports it. */
     private record LostTail(CommittedRecord record, Request<Long> publication) {}
 
+    private final VerifiedState state;
     private final SessionClaim claim;
     private final TaskStore store;
     private final WriteBuffer buffer;
@@ -45,9 +48,9 @@ final class ActiveTask implements Participant {
         this.host = host;
         this.context = context;
         claim = state.getClaim();
-        store = state.takeStore();
-        buffer = store.openWriteBuffer(context.program().getStores());
-        context.listener().onVerified(changelog.partition(), store);
+        this.state = state;
+        store = state.getStore();
+        buffer = state.takeBuffer();
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         CommitPoint last = store.getLastCommit();
         InputProgress progress =
@@ -195,7 +198,7 @@ final class ActiveTask implements Participant {
         isInFlight = false;
         try {
             if (isStoreUsable) {
-                store.apply(record);
+                state.applyCommit(record);
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());

@@ -2,6 +2,8 @@ package dev.attest.task;
 
 import dev.attest.changelog.Truncator;
 import dev.attest.control.LogMonitor;
+import dev.attest.protocol.Backpressure;
+import dev.attest.protocol.Replica;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CopyRole;
@@ -15,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One task's files on this worker: opens, checkpoints, wipes and closes them, and remembers why a rebuild began. */
-final class LocalCopy {
+final class LocalCopy implements Replica {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalCopy.class);
     private static final long MAINTENANCE_INTERVAL_MS = 100;
 
@@ -44,7 +46,8 @@ final class LocalCopy {
      *
      * @throws UnsupportedFormatException if the files are foreign; they are kept
      */
-    TaskStore open() {
+    @Override
+    public TaskStore open() {
         if (store != null) {
             return store;
         }
@@ -95,14 +98,15 @@ final class LocalCopy {
         return damage != null;
     }
 
-    void markDamaged(String reason) {
+    @Override
+    public void markDamaged(String reason) {
         damage = reason;
         rebuildReason = reason;
     }
 
     /** Returns the last commit of an open, undamaged store, or null. */
-    @Nullable
-    CommitPoint getLastCommit() {
+    @Override
+    public @Nullable CommitPoint getLastCommit() {
         return store == null || damage != null ? null : store.getLastCommit();
     }
 
@@ -130,7 +134,8 @@ final class LocalCopy {
         rebuildReason = reason;
     }
 
-    void wipeIfDamaged() {
+    @Override
+    public void wipeIfDamaged() {
         if (damage != null) {
             wipe(damage);
         }

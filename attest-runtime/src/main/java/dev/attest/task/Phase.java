@@ -1,5 +1,8 @@
 package dev.attest.task;
 
+import dev.attest.protocol.Follower;
+import dev.attest.protocol.Verifier;
+
 /**
  * The state of a copy. Each phase holds only what is valid in it, so leaving {@link Running} destroys the permission to
  * run. Nothing on disk depends on the phase.
@@ -43,7 +46,7 @@ sealed interface Phase {
         }
     }
 
-    record Acquiring(Acquisition acquisition) implements Phase {
+    record Acquiring(Verifier verifier) implements Phase {
         @Override
         public PhaseName getName() {
             return PhaseName.ACQUIRING;

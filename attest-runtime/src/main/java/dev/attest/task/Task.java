@@ -8,8 +8,11 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
 import dev.attest.program.ProcessingException;
+import dev.attest.protocol.Follower;
 import dev.attest.protocol.LateClaims;
 import dev.attest.protocol.SessionClaim;
+import dev.attest.protocol.VerifiedState;
+import dev.attest.protocol.Verifier;
 import dev.attest.runtime.Backoff;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
@@ -200,7 +203,7 @@ public final class Task {
         } else if (phase instanceof Following following) {
             return isPlaced ? advanceFollowing(following, control, isOwner, host) : leavePhase(null, host);
         } else if (phase instanceof Acquiring acquiring) {
-            return isOwner ? advanceAcquiring(acquiring.acquisition(), host) : leavePhase(null, host);
+            return isOwner ? advanceAcquiring(acquiring.verifier(), host) : leavePhase(null, host);
         }
         ActiveTask task = ((Running) phase).task();
         // Input that arrives before the last transaction starts does not have to wait for the next owner.
@@ -227,14 +230,12 @@ public final class Task {
                     host.getCommitter().expectTask(partition);
                 }
                 SessionClaim claim = new SessionClaim(placement, session, host.createId(), context.ownership(), host);
-                return new Acquiring(new Acquisition(
+                return new Acquiring(new Verifier(
                         claim,
                         follower,
                         following instanceof Standby ? previousAppliedCount : 0,
-                        copy,
-                        createChangelog(host),
                         context.monitor(),
-                        host));
+                        host.createId()));
             }
         }
         if (following instanceof Standby) {
@@ -247,23 +248,23 @@ public final class Task {
         return new Standby(follower);
     }
 
-    private Phase advanceAcquiring(Acquisition acquisition, TaskHost host) {
-        VerifiedState state = acquisition.poll();
-        if (acquisition.hasAppendedBarrier()) {
+    private Phase advanceAcquiring(Verifier verifier, TaskHost host) {
+        VerifiedState state = verifier.poll(context.program().getStores());
+        if (verifier.hasAppendedBarrier()) {
             reporter.markProgress();
         }
-        if (acquisition.hasFailed()) {
+        if (verifier.hasFailed()) {
             nextClaimMs = host.getNowMs() + claimBackoff.recordFailure(host.getNowMs());
             return leavePhase(null, host);
         }
         if (state == null) {
             return phase;
         }
-        acquisition.getFollower().close();
+        verifier.getFollower().close();
+        reporter.reportVerdict(
+                Verdict.describeVerified(copy.getLastCommit(), copy.getRebuildReason(), verifier.getReplayedCount()));
         copy.finishRebuild();
-        Running running = new Running(new ActiveTask(state, changelogPartition, context, host));
-        reporter.reportVerdict(state.getVerdict());
-        return running;
+        return new Running(new ActiveTask(state, changelogPartition, context, host));
     }
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
@@ -329,8 +330,8 @@ public final class Task {
         if (phase instanceof Running running) {
             suspension = new Suspension(running.task().getClaim(), running.task());
         } else if (phase instanceof Acquiring acquiring) {
-            acquiring.acquisition().getFollower().close();
-            suspension = new Suspension(acquiring.acquisition().getClaim(), null);
+            acquiring.verifier().getFollower().close();
+            suspension = new Suspension(acquiring.verifier().getClaim(), null);
         } else if (phase instanceof Suspended suspended) {
             suspension = suspended.suspension();
         } else {

@@ -2,11 +2,11 @@ package dev.attest.task;
 
 import dev.attest.commit.Committer;
 import dev.attest.log.LogReader;
-import dev.attest.runtime.Scheduling;
+import dev.attest.protocol.RestoreHost;
 import java.util.UUID;
 
 /** The thread that steps a task. Only a closed task changes hosts. */
-public interface TaskHost extends Scheduling {
+public interface TaskHost extends RestoreHost {
     Committer getCommitter();
 
     WarmUp getWarmUp();
@@ -17,11 +17,6 @@ public interface TaskHost extends Scheduling {
 
     /** Returns a new random ID. */
     UUID createId();
-
-    /** Returns whether a task may apply more changelog in this step. Restores share a budget, so running tasks go on. */
-    boolean hasRestoreBudget();
-
-    void chargeRestoreBudget(long byteCount);
 
     /**
      * Notes that a task has processed a slice of input and has {@code inputLag} left, and schedules the next step.

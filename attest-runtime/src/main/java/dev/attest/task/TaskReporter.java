@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.protocol.Follower;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +89,7 @@ public final class TaskReporter {
         Follower follower = phase instanceof Phase.Following following
                 ? following.follower()
                 : phase instanceof Phase.Acquiring acquiring
-                        ? acquiring.acquisition().getFollower()
+                        ? acquiring.verifier().getFollower()
                         : null;
         if (follower != null) {
             changelogLag = follower.getLag();

@@ -12,8 +12,8 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.protocol.Fencer;
-import dev.attest.protocol.Lease;
 import dev.attest.protocol.OwnershipContext;
+import dev.attest.protocol.SessionClaim;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
@@ -28,7 +28,7 @@ final class OperatorSession implements AutoCloseable {
     private final DamagedLog log;
     private final TopicPartition changelog;
     private final Session session;
-    private final Lease lease;
+    private final SessionClaim claim;
     private final CommitChain chain;
 
     OperatorSession(DamagedLog log, int partition) {
@@ -40,22 +40,23 @@ final class OperatorSession implements AutoCloseable {
         HaltedTasks view = new HaltedTasks(log.getControl(), new WorkerId(UUID.randomUUID(), UUID.randomUUID()));
         OwnershipContext context =
                 new OwnershipContext(view.operator(), view, log.getControlWriter(), new Fencer(writingLog));
-        lease = new Lease(view.createPlacement(partition), session, UUID.randomUUID(), context, log.getScheduling());
-        log.waitUntil("the claim on task " + partition, () -> lease.poll() != Lease.Status.PENDING);
-        if (lease.poll() == Lease.Status.FAILED) {
+        claim = new SessionClaim(
+                view.createPlacement(partition), session, UUID.randomUUID(), context, log.getScheduling());
+        log.waitUntil("the claim on task " + partition, () -> claim.poll() != SessionClaim.Status.PENDING);
+        if (claim.poll() == SessionClaim.Status.FAILED) {
             close();
             throw new IllegalStateException(
                     "could not claim task " + partition + ", which must stay halted; run the command again");
         }
-        Barrier barrier = new Barrier(UUID.randomUUID(), lease.getClaimOffset());
+        Barrier barrier = new Barrier(UUID.randomUUID(), claim.getClaimOffset());
         long barrierOffset = writingLog
                 .append(changelog, barrier.encodeKey(), barrier.encodeValue())
                 .join();
         try (CommitReader reader = new CommitReader(log.getSource().openChangelog(partition), barrierOffset)) {
             reader.expectBarrier(barrier);
-            log.waitUntil("the barrier of task " + partition, () -> reader.poll() == null && reader.hasPassedBarrier());
+            log.waitUntil("the barrier of task " + partition, () -> reader.poll() == null && reader.hasPassed(barrier));
         }
-        chain = new CommitChain(log.findLastCommit(partition), barrierOffset, session.getId(), lease.getClaimOffset());
+        chain = new CommitChain(log.findLastCommit(partition), barrierOffset, session.getId(), claim.getClaimOffset());
     }
 
     CommitChain getChain() {
@@ -95,7 +96,7 @@ final class OperatorSession implements AutoCloseable {
 
     @Override
     public void close() {
-        log.waitUntil("the release of task " + changelog.partition(), lease::release);
+        log.waitUntil("the release of task " + changelog.partition(), claim::release);
         session.end("the action is complete");
     }
 

@@ -11,6 +11,7 @@ import dev.attest.task.Verdict;
 import dev.attest.task.WorkerListener;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -20,6 +21,7 @@ final class ProcessObserver implements WorkerListener {
     private final StateDisk disk;
     private final Environment environment;
     private final Map<Integer, Long> claimOffsets = new HashMap<>();
+    private final Map<Integer, TaskStore> stores = new HashMap<>();
     private Runnable trigger = () -> {};
     private String wipeReason = "";
     private boolean hasHadDiskFault;
@@ -53,6 +55,10 @@ final class ProcessObserver implements WorkerListener {
     /** Runs {@code action} at each later phase transition, wipe and claim, where the narrow races are. */
     void setTrigger(Runnable action) {
         trigger = action;
+    }
+
+    void setStore(int partition, TaskStore store) {
+        stores.put(partition, store);
     }
 
     void record(Event event) {
@@ -97,11 +103,10 @@ final class ProcessObserver implements WorkerListener {
     @Override
     public void onVerdict(int partition, Verdict verdict) {
         record(new Event.VerdictGiven(getCopy(partition), verdict, hasHadDiskFault));
-    }
-
-    @Override
-    public void onVerified(int partition, TaskStore store) {
-        record(new Event.Verified(getCopy(partition), claimOffsets.getOrDefault(partition, -1L), store));
+        if (verdict.kind() != Verdict.Kind.HALT) {
+            TaskStore store = Objects.requireNonNull(stores.get(partition));
+            record(new Event.Verified(getCopy(partition), claimOffsets.getOrDefault(partition, -1L), store));
+        }
     }
 
     @Override

@@ -26,6 +26,7 @@ final class StoreObserver implements InvocationHandler {
         this.store = store;
         this.copy = copy;
         this.process = process;
+        process.setStore(copy.partition(), store);
         lastCommit = store.getEvidence().kind() == Evidence.Kind.INTACT ? store.getLastCommit() : null;
         process.record(new Event.StoreOpened(copy, store.getEvidence(), lastCommit));
     }

@@ -1,6 +1,5 @@
-package dev.attest.task;
+package dev.attest.protocol;
 
-import dev.attest.changelog.Barrier;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
@@ -17,73 +16,83 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the changelog to a copy: from its last commit if it has one that the log still holds, else as a rebuild. */
-final class Follower implements AutoCloseable {
+public final class Follower implements AutoCloseable {
     private static final long RETRY_DELAY_MS = 200;
 
-    private final LocalCopy copy;
+    private final Replica copy;
     private final Changelog changelog;
-    private final TaskHost host;
+    private final RestoreHost host;
     private ChainCheck chain;
     private @Nullable CommitReader reader;
     private @Nullable RebuildStartSearch search;
     private @Nullable Request<OffsetRange> offsetsAfterLoss;
     private @Nullable String suspectedDamage;
-    private @Nullable Barrier barrier;
-    private long barrierOffset = -1;
+    private @Nullable PendingBarrier barrier;
     private long retryAtMs = Long.MIN_VALUE;
     private long appliedCount;
 
     /** The last commit that the search for the rebuild start found, until it is applied. */
     private @Nullable CommitRecord rebuildEnd;
 
-    Follower(LocalCopy copy, Changelog changelog, TaskHost host) {
+    public Follower(Replica copy, Changelog changelog, RestoreHost host) {
         this.copy = copy;
         this.changelog = changelog;
         this.host = host;
         chain = new ChainCheck(changelog.partition(), null);
     }
 
-    /** Watches for {@code expected}, which is about to be appended. */
-    void expectBarrier(Barrier expected) {
+    Replica getCopy() {
+        return copy;
+    }
+
+    Changelog getChangelog() {
+        return changelog;
+    }
+
+    /** Watches for {@code expected}, which this follower has not read yet. */
+    public void expectBarrier(PendingBarrier expected) {
         barrier = expected;
         if (reader != null) {
-            reader.expectBarrier(expected);
+            reader.expectBarrier(expected.getBarrier());
         }
     }
 
-    void setBarrierOffset(long offset) {
-        barrierOffset = offset;
+    private long getBarrierOffset() {
+        return barrier == null ? -1 : barrier.getOffset();
     }
 
-    /** Returns whether the copy has applied every commit before the barrier, its own last one confirmed among them. */
-    boolean hasPassedBarrier() {
+    /** Returns the proof once the copy has applied every commit before the barrier, its own last one among them. */
+    public @Nullable PassedBarrier checkBarrier() {
         // A rebuild can end at a later owner's commit. The copy is incomplete before it, through no fault of the log.
-        if (reader == null || !reader.hasPassedBarrier() || rebuildEnd != null) {
-            return false;
+        if (barrier == null || reader == null || rebuildEnd != null) {
+            return null;
         }
-        chain.checkAnchored();
-        return true;
+        PassedBarrier passed = barrier.checkPassed(reader);
+        if (passed != null) {
+            chain.checkAnchored();
+        }
+        return passed;
     }
 
     /** Returns the offset that is read next, or -1 if the copy is not being read into. */
-    long getPosition() {
+    public long getPosition() {
         return reader == null ? -1 : reader.getPosition();
     }
 
-    long getLag() {
+    public long getLag() {
         return reader == null ? -1 : reader.getLag();
     }
 
-    boolean isAnchored() {
+    public boolean isAnchored() {
         return chain.isAnchored();
     }
 
-    long getAppliedCount() {
+    public long getAppliedCount() {
         return appliedCount;
     }
 
     /** Returns whether the copy is complete, warm and at the last stable offset. Not proof that the log has ended. */
-    boolean isCaughtUp() {
+    public boolean isCaughtUp() {
         return getLag() == 0
                 && chain.isAnchored()
                 && copy.open().isComplete()
@@ -91,7 +100,7 @@ final class Follower implements AutoCloseable {
     }
 
     /** Applies what has been fetched, within the host's restore budget. */
-    void advance() {
+    public void advance() {
         TaskStore store = copy.open();
         try {
             if (reader == null) {
@@ -147,7 +156,7 @@ final class Follower implements AutoCloseable {
             chain = new ChainCheck(changelog.partition(), last);
             reader = new CommitReader(changelog, startOffset);
             reader.enableRecycling();
-            reader.expectBarrier(barrier);
+            reader.expectBarrier(barrier == null ? null : barrier.getBarrier());
         }
     }
 
@@ -163,7 +172,7 @@ final class Follower implements AutoCloseable {
 
     private long findRebuildStart() {
         if (search == null) {
-            search = new RebuildStartSearch(changelog, barrierOffset + 1);
+            search = new RebuildStartSearch(changelog, getBarrierOffset() + 1);
         }
         try {
             long offset = search.poll();
@@ -174,8 +183,8 @@ final class Follower implements AutoCloseable {
             return offset;
         } catch (LogDamageException e) {
             // The same finding twice, the second time behind a barrier, rules out a race with an owner's truncation.
-            if (barrierOffset >= 0
-                    && search.getMinimumEnd() > barrierOffset
+            if (getBarrierOffset() >= 0
+                    && search.getMinimumEnd() > getBarrierOffset()
                     && Objects.equals(e.getMessage(), suspectedDamage)) {
                 throw e;
             }

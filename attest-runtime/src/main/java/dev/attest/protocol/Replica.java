@@ -1,0 +1,21 @@
+package dev.attest.protocol;
+
+import dev.attest.store.CommitPoint;
+import dev.attest.store.TaskStore;
+import org.jspecify.annotations.Nullable;
+
+/** A task's local files, as the protocol uses them. */
+public interface Replica {
+    /** Returns the store, opening it if necessary. */
+    TaskStore open();
+
+    /** Returns the last commit of an open, undamaged store, or null. */
+    @Nullable
+    CommitPoint getLastCommit();
+
+    /** Notes that the files must be wiped before the store is used. */
+    void markDamaged(String reason);
+
+    /** Deletes damaged files. The caller has found that the log can rebuild them. */
+    void wipeIfDamaged();
+}

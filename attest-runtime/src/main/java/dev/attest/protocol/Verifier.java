@@ -1,0 +1,134 @@
+package dev.attest.protocol;
+
+import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.control.LogMonitor;
+import dev.attest.log.OffsetRange;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.StoreDefinition;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a copy from its claim through {@link ExclusiveClaim} and {@link PassedBarrier} to {@link VerifiedState}. The copy
+ * keeps reading the changelog during every step.
+ */
+public final class Verifier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Verifier.class);
+
+    private final SessionClaim claim;
+    private final Follower follower;
+    private final Changelog changelog;
+    private final LogMonitor monitor;
+    private final Scheduling scheduling;
+    private final UUID barrierNonce;
+    private final long topicCheckTicket;
+    private final Request<OffsetRange> offsets;
+    private final long initialAppliedCount;
+    private final long startMs;
+    private long fencedMs;
+    private @Nullable PendingBarrier barrier;
+    private @Nullable CommitPoint commitBeforeBarrier;
+    private boolean hasFailed;
+
+    /** {@code initialAppliedCount} is the follower's count when the copy last was a standby, or 0. */
+    public Verifier(
+            SessionClaim claim, Follower follower, long initialAppliedCount, LogMonitor monitor, UUID barrierNonce) {
+        this.claim = claim;
+        this.follower = follower;
+        this.initialAppliedCount = initialAppliedCount;
+        this.monitor = monitor;
+        this.barrierNonce = barrierNonce;
+        changelog = follower.getChangelog();
+        scheduling = changelog.scheduling();
+        topicCheckTicket = monitor.requestCheck();
+        offsets = changelog.requestOffsets();
+        startMs = scheduling.getNowMs();
+    }
+
+    public SessionClaim getClaim() {
+        return claim;
+    }
+
+    public Follower getFollower() {
+        return follower;
+    }
+
+    /** Returns the number of commits that the copy had to apply. */
+    public long getReplayedCount() {
+        return follower.getAppliedCount() - initialAppliedCount;
+    }
+
+    /** Returns whether the claim must be released before another attempt. */
+    public boolean hasFailed() {
+        return hasFailed;
+    }
+
+    /** Returns whether Kafka has accepted the claim, the fences and the barrier. */
+    public boolean hasAppendedBarrier() {
+        return barrier != null && barrier.getOffset() >= 0;
+    }
+
+    /** Advances the steps and returns the verified state, with the stores of {@code definitions}, at their end. */
+    public @Nullable VerifiedState poll(List<StoreDefinition> definitions) {
+        hasFailed = claim.poll() == SessionClaim.Status.FAILED || (barrier != null && barrier.getFailure() != null);
+        if (hasFailed) {
+            return null;
+        }
+        PassedBarrier passed = pollBarrier();
+        boolean hasOffsets = offsets.poll();
+        // A late reply can show a later owner's truncation, which only that owner's commits explain.
+        if (passed == null
+                || !hasOffsets
+                || follower.getPosition() < offsets.getResult().end()
+                || !monitor.hasPassed(topicCheckTicket)) {
+            return null;
+        }
+        Replica copy = follower.getCopy();
+        if (copy.getLastCommit() != null && !copy.open().prepareWriteBuffer()) {
+            scheduling.scheduleStep(Backpressure.POLL_INTERVAL_MS);
+            return null;
+        }
+        LOGGER.debug(
+                "Task {}: claimed and fenced in {} ms, verified after {} ms",
+                changelog.partition().partition(),
+                fencedMs - startMs,
+                scheduling.getNowMs() - startMs);
+        return new VerifiedState(
+                passed, copy.open(), definitions, changelog, offsets.getResult().start());
+    }
+
+    private @Nullable PassedBarrier pollBarrier() {
+        ExclusiveClaim exclusive = barrier == null ? claim.pollExclusive() : null;
+        if (exclusive != null) {
+            follower.getCopy().open();
+            commitBeforeBarrier = follower.getCopy().getLastCommit();
+            barrier = exclusive.appendBarrier(changelog, barrierNonce);
+            follower.expectBarrier(barrier);
+            fencedMs = scheduling.getNowMs();
+        }
+        long barrierOffset = barrier == null ? -1 : barrier.getOffset();
+        if (barrierOffset >= 0) {
+            checkDiskIsNotAhead(barrierOffset);
+        }
+        follower.advance();
+        PassedBarrier passed = follower.checkBarrier();
+        // A rebuild that starts past the barrier reads a later owner's commits.
+        hasFailed = passed == null && barrierOffset >= 0 && follower.getPosition() > barrierOffset;
+        return passed;
+    }
+
+    private void checkDiskIsNotAhead(long barrierOffset) {
+        if (commitBeforeBarrier != null && commitBeforeBarrier.offset() >= barrierOffset) {
+            throw new LogDamageException(
+                    "the disk is ahead of the log: it holds " + ChainCheck.describe(commitBeforeBarrier) + ", but "
+                            + changelog.partition() + " ended at offset " + barrierOffset);
+        }
+    }
+}
