@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.runtime.Stall;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param verdict the verdict of the latest acquisition, or of the rebuild or halt in progress
  * @param isBlocked whether this copy is unusable (a foreign or failing disk), so that another worker should run the task
  * @param processedCount the input records that this copy has processed since the worker started
+ * @param stall why the task does not advance on this worker, which owns it; null if it advances or has no input
  */
 public record CopyReport(
         int partition,
@@ -20,9 +22,48 @@ public record CopyReport(
         @Nullable Verdict verdict,
         boolean isBlocked,
         long processedCount,
-        long diskBytes) {
+        long diskBytes,
+        @Nullable Stall stall) {
     /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
     public static final long MAX_CAUGHT_UP_LAG = 200;
+
+    /** Creates a report without a stall. */
+    public CopyReport(
+            int partition,
+            PhaseName phase,
+            long changelogOffset,
+            long changelogLag,
+            long inputLag,
+            @Nullable Verdict verdict,
+            boolean isBlocked,
+            long processedCount,
+            long diskBytes) {
+        this(
+                partition,
+                phase,
+                changelogOffset,
+                changelogLag,
+                inputLag,
+                verdict,
+                isBlocked,
+                processedCount,
+                diskBytes,
+                null);
+    }
+
+    public CopyReport withStall(@Nullable Stall newStall) {
+        return new CopyReport(
+                partition,
+                phase,
+                changelogOffset,
+                changelogLag,
+                inputLag,
+                verdict,
+                isBlocked,
+                processedCount,
+                diskBytes,
+                newStall);
+    }
 
     public boolean isCaughtUpStandby() {
         return phase == PhaseName.STANDBY && changelogLag <= MAX_CAUGHT_UP_LAG;
