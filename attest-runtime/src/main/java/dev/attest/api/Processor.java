@@ -7,8 +7,8 @@ package dev.attest.api;
 @FunctionalInterface
 public interface Processor<K, V> {
     /**
-     * Processes one record. If it throws, none of the record's writes take effect, and the task halts or {@linkplain
-     * ApplicationBuilder#setDeadLetterTopic dead-letters} the record.
+     * Processes one record. If it throws, none of the record's writes take effect, and it is retried. If it still
+     * fails after five seconds, the task halts or {@linkplain ApplicationBuilder#setDeadLetterTopic dead-letters} it.
      */
     void process(InputRecord<K, V> record) throws Exception;
 
@@ -17,6 +17,16 @@ public interface Processor<K, V> {
      * It must not write. If it throws, the record is treated as if {@link #process} had thrown.
      */
     default void prefetch(InputRecord<K, V> record) {}
+
+    /**
+     * Called instead of {@link #process}, with the serialized record, if an operator removes it or if it is too large to
+     * decode, in which case it has no key, value or headers. It can write, for example a result that reports the loss.
+     *
+     * @return whether it has dealt with the record. If not, an undecodable record fails like any other
+     */
+    default boolean reject(InputRecord<byte[], byte[]> record, String reason) throws Exception {
+        return false;
+    }
 
     /**
      * For an {@link InputMode#PRIORITY} input, returns whether the other inputs must wait for it now. It can read stores,

@@ -25,6 +25,11 @@ public final class Processors {
                 }
 
                 @Override
+                public boolean reject(InputRecord<byte[], byte[]> record, String reason) throws Exception {
+                    return next.reject(record, reason);
+                }
+
+                @Override
                 public void process(InputRecord<K, V> record) throws Exception {
                     if (seen.add(record.requireKey(), idExtractor.apply(record))) {
                         next.process(record);

@@ -8,7 +8,6 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 
 /** Copies bad records to the dead-letter topic. */
 final class DeadLetters {
-    private static final int MAX_CAUSE_LENGTH = 500;
 
     private final Destination destination;
     private final StagedOutputs outputs;
@@ -18,7 +17,7 @@ final class DeadLetters {
         this.outputs = outputs;
     }
 
-    void addRecord(ConsumerRecord<byte[], byte[]> record, Throwable cause) {
+    void addRecord(ConsumerRecord<byte[], byte[]> record, String cause) {
         try {
             Headers headers = describeFailure(new RecordHeaders(record.headers()), record, cause);
             outputs.addRecord(destination, record.key(), record.value(), record.timestamp(), headers);
@@ -29,12 +28,12 @@ final class DeadLetters {
         }
     }
 
-    private static Headers describeFailure(Headers headers, ConsumerRecord<byte[], byte[]> record, Throwable cause) {
-        String text = cause.toString();
+    private static Headers describeFailure(Headers headers, ConsumerRecord<byte[], byte[]> record, String cause) {
+
         addHeader(headers, "topic", record.topic());
         addHeader(headers, "partition", Integer.toString(record.partition()));
         addHeader(headers, "offset", Long.toString(record.offset()));
-        addHeader(headers, "cause", text.substring(0, Math.min(text.length(), MAX_CAUSE_LENGTH)));
+        addHeader(headers, "cause", cause);
         return headers;
     }
 

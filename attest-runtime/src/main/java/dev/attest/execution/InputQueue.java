@@ -6,8 +6,10 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
+import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** The fetched, unprocessed records of one input partition, and the position of the first of them. */
 final class InputQueue implements AutoCloseable {
@@ -23,6 +25,8 @@ final class InputQueue implements AutoCloseable {
 
     private InputPosition batchEnd;
     private long markedOffset;
+    private long blockedOffset = -1;
+    private long blockedSinceMs;
 
     InputQueue(String topic, ExecutionContext context) {
         batchStart =
@@ -106,6 +110,30 @@ final class InputQueue implements AutoCloseable {
     /** Returns whether the partition is known to have no further record. */
     boolean isCaughtUp() {
         return cursor.getEndOffset() >= 0 && getLag() == 0;
+    }
+
+    /** Returns why the partition delivers no records, or null. */
+    @Nullable
+    Stall findStall(long nowMs) {
+        Cursor.Stall failure = cursor.getStall();
+        if (failure != null) {
+            String broker = failure.brokerId() == Cursor.Stall.NO_BROKER ? "" : " from broker " + failure.brokerId();
+            return new Stall(
+                    Stall.Cause.INPUT_UNREACHABLE,
+                    "cannot fetch " + partition + broker + ": " + failure.cause(),
+                    failure.durationMs());
+        }
+        long stableOffset = cursor.getEndOffset();
+        boolean isBlocked = cursor.getHighWatermark() > stableOffset && isCaughtUp();
+        if (!isBlocked || blockedOffset != stableOffset) {
+            blockedOffset = isBlocked ? stableOffset : -1;
+            blockedSinceMs = nowMs;
+            return null;
+        }
+        return new Stall(
+                Stall.Cause.OPEN_INPUT_TRANSACTION,
+                "a producer's transaction is open at offset " + stableOffset + " of " + partition,
+                nowMs - blockedSinceMs);
     }
 
     @Override

@@ -6,17 +6,26 @@ import dev.attest.api.InputRecord;
 import dev.attest.api.Processor;
 import dev.attest.api.SliceDeserializer;
 import dev.attest.log.FetchedRecords;
+import dev.attest.program.FailurePolicy.Outcome;
+import dev.attest.program.FailurePolicy.Removal;
+import dev.attest.program.InterruptedStoreException;
 import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordId;
 import java.util.ArrayDeque;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Passes one input's records to its processor. A group of records is deserialized and prefetched ahead of that. */
 final class InputRunner<K, V> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(InputRunner.class);
+    private static final Deserializer<byte[]> BYTES = new ByteArrayDeserializer();
     private static final int MAX_GROUP_RECORDS = 512;
     private static final int MAX_GROUP_BYTES = 128 * 1024;
 
@@ -25,11 +34,14 @@ final class InputRunner<K, V> {
     private final InputQueue queue;
     private final TaskScope scope;
     private final @Nullable DeadLetters deadLetters;
-    /** For each of the queue's first records, its {@link InputRecord} or the {@link Throwable} that makes it bad. */
+    /** For each of the queue's first records, its {@link InputRecord}, {@link Removal} or {@link Throwable}. */
     private final ArrayDeque<Object> prepared = new ArrayDeque<>();
 
     private @Nullable Processor<K, V> processor;
     private boolean isPriorityDeclined;
+
+    /** The offset of the record that user code is called with, or -1. Not volatile, since it changes for each record. */
+    private long callOffset = -1;
 
     /** Starts small: in a new JVM, a full group of every task would delay the first results by 0.3 s. */
     private int maxGroupRecords = 16;
@@ -62,22 +74,36 @@ final class InputRunner<K, V> {
     /**
      * Processes and removes the first record of the queue.
      *
-     * @throws ProcessingException if the record is bad and cannot be dead-lettered; it then has no effect
+     * @return whether it was the {@linkplain dev.attest.program.FailurePolicy#getRemoval record to remove}
+     * @throws ProcessingException if the record has failed and stays first; it then has had no effect
      */
-    void processFirst() {
+    boolean processFirst() {
         Processor<K, V> current = getProcessor();
         if (prepared.isEmpty()) {
             prepareGroup(current);
         }
         Object outcome = prepared.removeFirst();
-        Throwable failure =
-                outcome instanceof InputRecord<?, ?> record ? callProcessor(current, record) : (Throwable) outcome;
-        if (failure != null) {
-            rejectRecord(queue.getRecords().get(queue.getFirstIndex()), failure);
+        if (outcome instanceof InputRecord<?, ?> record) {
+            Throwable failure = callProcessor(current, record);
+            if (failure != null) {
+                handleFailure(failure);
+            }
+        } else if (outcome instanceof Removal removal) {
+            applyRemoval(removal);
+        } else {
+            handleFailure((Throwable) outcome);
         }
         scope.getTransaction().commit();
         queue.removeFirst();
         isPriorityDeclined = false;
+        return outcome instanceof Removal;
+    }
+
+    /** See {@link dev.attest.program.Execution#findCurrentRecord}. */
+    @Nullable
+    RecordId findCurrentRecord() {
+        long offset = callOffset;
+        return offset < 0 ? null : new RecordId(topic, scope.getPartition(), offset);
     }
 
     /** Returns the result of {@link Processor#hasPriority}. */
@@ -102,16 +128,30 @@ final class InputRunner<K, V> {
         FetchedRecords records = queue.getRecords();
         int endIndex = Math.min(records.size(), queue.getFirstIndex() + maxGroupRecords);
         maxGroupRecords = Math.min(MAX_GROUP_RECORDS, 2 * maxGroupRecords);
+        Removal removal = scope.getFailurePolicy().getRemoval();
+        long removedOffset = removal != null && removal.record().source().equals(topic)
+                ? removal.record().position()
+                : -1;
         long groupBytes = 0;
         for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
             groupBytes += records.getValueLength(index);
+            if (removal != null && records.getOffset(index) == removedOffset) {
+                prepared.addLast(removal);
+                continue;
+            }
+            if (records.getDefect() != null) {
+                prepared.addLast(new InvalidRecordException(records.getDefect()));
+                continue;
+            }
             try {
+                callOffset = records.getOffset(index);
                 InputRecord<K, V> record = deserializeRecord(records, index, keys, values);
                 current.prefetch(record);
+                callOffset = -1;
+                scope.getTransaction().rethrowStoreInterruption();
                 prepared.addLast(record);
             } catch (Throwable cause) {
-                scope.getTransaction().abort(cause);
-                prepared.addLast(cause);
+                prepared.addLast(abortCall(records.getOffset(index), cause));
             }
         }
     }
@@ -146,33 +186,98 @@ final class InputRunner<K, V> {
         scope.getOutputs().setDefaults(record.getTimestampMs(), record.getHeaders());
         scope.getTransaction().begin();
         try {
+            callOffset = record.getOffset();
             current.process((InputRecord<K, V>) record);
+            callOffset = -1;
+            scope.getTransaction().rethrowStoreInterruption();
             return null;
         } catch (Throwable cause) {
-            scope.getTransaction().abort(cause);
             // The processor's fields can reflect the writes that were just discarded.
             processor = null;
-            return cause;
+            return abortCall(record.getOffset(), cause);
         }
     }
 
-    private void rejectRecord(ConsumerRecord<byte[], byte[]> source, Throwable cause) {
-        Throwable haltCause = cause;
-        if (deadLetters != null) {
-            scope.getOutputs().setDefaults(source.timestamp(), source.headers());
-            scope.getTransaction().begin();
+    /** Discards the writes of a call that threw {@code cause}, and returns it unless the store is affected. */
+    private Throwable abortCall(long offset, Throwable cause) {
+        callOffset = -1;
+        Throwable failure = scope.getTransaction().abort(cause);
+        if (failure instanceof InterruptedStoreException) {
+            throw new ProcessingException(new RecordId(topic, scope.getPartition(), offset), failure);
+        }
+        return failure;
+    }
+
+    private void handleFailure(Throwable cause) {
+        RecordId record = new RecordId(topic, scope.getPartition(), queue.getFirstOffset());
+        String defect = queue.getRecords().getDefect();
+        if (defect != null && callReject(defect)) {
+            scope.getFailurePolicy().onRemoved(new Removal(record, Outcome.REJECTED, defect));
+        } else if (deadLetters != null && scope.getFailurePolicy().isPermanent(record, cause)) {
+            beginRemoval();
+            finishRemoval(new Removal(record, Outcome.DEAD_LETTERED, ProcessingException.describeCause(cause)));
+        } else {
+            throw prepareRetry(record, cause);
+        }
+    }
+
+    private void applyRemoval(Removal removal) {
+        if (!callReject(removal.reason())) {
+            beginRemoval();
+        }
+        finishRemoval(removal);
+    }
+
+    private ConsumerRecord<byte[], byte[]> beginRemoval() {
+        ConsumerRecord<byte[], byte[]> source = queue.getRecords().get(queue.getFirstIndex());
+        scope.getOutputs().setDefaults(source.timestamp(), source.headers());
+        scope.getTransaction().begin();
+        return source;
+    }
+
+    private void finishRemoval(Removal removal) {
+        if (removal.outcome() == Outcome.DEAD_LETTERED) {
             try {
-                deadLetters.addRecord(source, cause);
-                return;
-            } catch (RecordTooLargeException | InvalidRecordException e) {
-                scope.getTransaction().abort(e);
-                e.addSuppressed(cause);
-                haltCause = e;
+                if (deadLetters == null) {
+                    throw new IllegalStateException("the application has no dead-letter topic");
+                }
+                deadLetters.addRecord(queue.getRecords().get(queue.getFirstIndex()), removal.reason());
+            } catch (RecordTooLargeException | InvalidRecordException | IllegalStateException e) {
+                scope.getTransaction().discardWrites();
+                throw prepareRetry(
+                        removal.record(), new IllegalStateException(removal.reason() + "; " + e.getMessage(), e));
             }
         }
-        throw new ProcessingException(
-                "processing failed for topic " + topic + ", partition " + source.partition() + ", offset "
-                        + source.offset() + ": " + haltCause,
-                haltCause);
+        scope.getFailurePolicy().onRemoved(removal);
+    }
+
+    /** Returns the result of {@link Processor#reject} for the first record. Its writes are pending only if that is true. */
+    private boolean callReject(String reason) {
+        Processor<K, V> current = getProcessor();
+        ConsumerRecord<byte[], byte[]> source = beginRemoval();
+        try {
+            boolean isRejected = current.reject(InputRecord.deserialize(source, BYTES, BYTES), reason);
+            scope.getTransaction().rethrowStoreInterruption();
+            if (!isRejected) {
+                scope.getTransaction().discardWrites();
+            }
+            return isRejected;
+        } catch (Throwable cause) {
+            processor = null;
+            LOGGER.warn(
+                    "reject() failed for topic {}, partition {}, offset {}",
+                    topic,
+                    source.partition(),
+                    source.offset(),
+                    abortCall(source.offset(), cause));
+            return false;
+        }
+    }
+
+    /** The next attempt deserializes again: the processor can have changed the objects, and a Serde can recover. */
+    private ProcessingException prepareRetry(RecordId record, Throwable cause) {
+        prepared.clear();
+        maxGroupRecords = 1;
+        return new ProcessingException(record, cause);
     }
 }

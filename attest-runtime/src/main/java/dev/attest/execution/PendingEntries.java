@@ -37,6 +37,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
             return store.get(key);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
+        } catch (VirtualMachineError e) {
+            transaction.storeInterruption = e;
+            throw e;
         }
     }
 
@@ -61,18 +64,29 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public void prefetch(byte[] key) {
-        store.prefetch(key);
+        try {
+            store.prefetch(key);
+        } catch (RuntimeException e) {
+            throw transaction.recordStoreFailure(e);
+        } catch (VirtualMachineError e) {
+            transaction.storeInterruption = e;
+            throw e;
+        }
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
+        transaction.countWrite((long) key.length + value.length);
         if (onlyKey == null && writes.isEmpty()) {
             transaction.enlist(this);
             onlyKey = key;
             onlyValue = value;
         } else {
             moveOnlyKeyToMap();
-            writes.put(key, value);
+            byte[] replaced = writes.put(key, value);
+            if (replaced != null) {
+                transaction.discountWrite((long) key.length + replaced.length);
+            }
         }
     }
 
@@ -117,6 +131,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
             return store.scan(from, to, limit);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
+        } catch (VirtualMachineError e) {
+            transaction.storeInterruption = e;
+            throw e;
         }
     }
 

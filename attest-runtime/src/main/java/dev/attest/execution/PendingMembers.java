@@ -34,6 +34,9 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
             return store.contains(key, member, streamTimeSeconds);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
+        } catch (VirtualMachineError e) {
+            transaction.storeInterruption = e;
+            throw e;
         }
     }
 
@@ -44,11 +47,15 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
             store.prefetch(key, member);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
+        } catch (VirtualMachineError e) {
+            transaction.storeInterruption = e;
+            throw e;
         }
     }
 
     @Override
     public void add(byte[] key, byte[] member, long stampSeconds) {
+        transaction.countWrite((long) key.length + member.length);
         Addition addition = new Addition(key, member, stampSeconds);
         if (first == null) {
             transaction.enlist(this);

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.program.InterruptedStoreException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,26 @@ final class RecordTransaction {
         abstract void discardWrites();
     }
 
+    /** Bounds the memory of a call that writes without end. */
+    static final long MAX_WRITTEN_BYTES = 64 << 20;
+
+    /** The heap that one pending write needs besides its content. */
+    private static final int WRITE_OVERHEAD_BYTES = 64;
+
     private Participant[] participants = new Participant[4];
     private int participantCount;
     private boolean isOpen;
     private @Nullable RuntimeException storeFailure;
 
+    private long writtenBytes;
+
+    /** An error that ended a call to the store. Assigned directly, because the stack can be too full for a method call. */
+    @Nullable
+    VirtualMachineError storeInterruption;
+
     void begin() {
         isOpen = true;
+        writtenBytes = 0;
     }
 
     /** Adds a participant, before its first write of the current call. */
@@ -34,6 +48,20 @@ final class RecordTransaction {
             participants = Arrays.copyOf(participants, 2 * participantCount);
         }
         participants[participantCount++] = participant;
+    }
+
+    /** Precedes each write of the current call, and throws if the call has written too much. */
+    void countWrite(long contentBytes) {
+        writtenBytes += contentBytes + WRITE_OVERHEAD_BYTES;
+        if (writtenBytes > MAX_WRITTEN_BYTES) {
+            throw new IllegalStateException("one call has written " + writtenBytes
+                    + " bytes to stores and outputs; the limit is " + MAX_WRITTEN_BYTES);
+        }
+    }
+
+    /** Reverses {@link #countWrite} for a write that a later one has replaced. */
+    void discountWrite(long contentBytes) {
+        writtenBytes -= contentBytes + WRITE_OVERHEAD_BYTES;
     }
 
     /** Remembers a failed read of the task store, which user code could otherwise swallow, and returns it. */
@@ -50,6 +78,13 @@ final class RecordTransaction {
         }
     }
 
+    /** Follows user code that has returned, and throws an error that it has swallowed. */
+    void rethrowStoreInterruption() {
+        if (storeInterruption != null) {
+            throw storeInterruption;
+        }
+    }
+
     void commit() {
         rethrowStoreFailure();
         for (int index = 0; index < participantCount; index++) {
@@ -59,16 +94,18 @@ final class RecordTransaction {
         isOpen = false;
     }
 
-    /** Discards the writes of a call that threw {@code cause}, and throws if user code is not at fault. */
-    void abort(Throwable cause) {
+    /** Discards the writes of a call that threw {@code cause}. Returns the failure to report, or throws that of the store. */
+    Throwable abort(Throwable cause) {
+        discardWrites();
+        rethrowStoreFailure();
+        return storeInterruption == null ? cause : new InterruptedStoreException(storeInterruption);
+    }
+
+    void discardWrites() {
         for (int index = 0; index < participantCount; index++) {
             participants[index].discardWrites();
         }
         participantCount = 0;
         isOpen = false;
-        rethrowStoreFailure();
-        if (cause instanceof OutOfMemoryError error) {
-            throw error;
-        }
     }
 }

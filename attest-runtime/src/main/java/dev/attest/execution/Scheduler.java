@@ -1,11 +1,15 @@
 package dev.attest.execution;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.TimerHandler;
 import dev.attest.api.WindowHandler;
+import dev.attest.program.FailurePolicy.Outcome;
+import dev.attest.program.FailurePolicy.Removal;
 import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,16 +22,16 @@ final class Scheduler {
     }
 
     /** @param timestampOffsetMs what is added to an entry's due time to give the timestamp of its outputs */
-    private record Schedule(String subject, DueQueue queue, long timestampOffsetMs, Action action) {}
+    private record Schedule(String storeName, DueQueue queue, long timestampOffsetMs, Action action) {}
 
     private final TaskScope scope;
     private final List<Schedule> schedules = new ArrayList<>();
+    private final List<Supplier<Schedule>> factories = new ArrayList<>();
 
-    /** Opens the queues and calls the handler factories. */
+    /** Opens the queues. */
     Scheduler(Application application, TaskScope scope) {
         this.scope = scope;
         // A factory can look up any store, so all queues are opened first.
-        List<Supplier<Schedule>> factories = new ArrayList<>();
         for (StoreSpec store : application.stores()) {
             if (store instanceof KeyValueSpec<?, ?> spec && spec.timeToLive() != null) {
                 factories.add(prepareExpiry(spec, spec.timeToLive()));
@@ -35,11 +39,13 @@ final class Scheduler {
         }
         application.timers().forEach(binding -> factories.add(prepareTimers(binding)));
         application.windows().forEach(binding -> factories.add(prepareWindows(binding)));
-        factories.forEach(factory -> schedules.add(factory.get()));
     }
 
     /** Runs the earliest entry that stream time has reached, and returns whether there was one. */
     boolean runNextDue() {
+        while (schedules.size() < factories.size()) {
+            schedules.add(factories.get(schedules.size()).get());
+        }
         Schedule earliest = null;
         byte[] earliestKey = null;
         long limitMs = scope.getStreamTimeMs();
@@ -64,20 +70,44 @@ final class Scheduler {
         RecordTransaction transaction = scope.getTransaction();
         scope.getOutputs().setDefaults(dueMs + schedule.timestampOffsetMs(), null);
         transaction.begin();
+        Removal removal = scope.getFailurePolicy().getRemoval();
         try {
-            schedule.action().run(queueKey);
+            if (removal != null
+                    && removal.outcome() == Outcome.SKIPPED
+                    && removal.record().position() == dueMs
+                    && removal.record().equals(createId(schedule, queueKey))) {
+                scope.getEntries(schedule.storeName()).delete(queueKey);
+                scope.getFailurePolicy().onRemoved(removal);
+            } else {
+                schedule.action().run(queueKey);
+                transaction.rethrowStoreInterruption();
+            }
         } catch (Throwable cause) {
-            transaction.abort(cause);
-            throw new ProcessingException(
-                    "the " + schedule.subject() + " failed for an entry due at " + dueMs + " ms: " + cause, cause);
+            // A handler's fields can reflect the writes that are discarded.
+            schedules.clear();
+            throw new ProcessingException(createId(schedule, queueKey), transaction.abort(cause));
         }
         transaction.commit();
+    }
+
+    /** Returns whether {@code entry} was due and is not first in its queue. */
+    boolean hasPassed(RecordId entry) {
+        return scope.getStreamTimeMs() >= entry.position()
+                && schedules.stream().noneMatch(schedule -> {
+                    byte[] key = schedule.queue().peekKey();
+                    return key != null && entry.equals(createId(schedule, key));
+                });
+    }
+
+    private RecordId createId(Schedule schedule, byte[] queueKey) {
+        String keyHash = Long.toHexString(Hashing.xxh3_64().hashBytesToLong(queueKey));
+        return new RecordId(schedule.storeName() + ":" + keyHash, scope.getPartition(), TimePrefix.getTimeMs(queueKey));
     }
 
     private Supplier<Schedule> prepareExpiry(KeyValueSpec<?, ?> spec, Duration timeToLive) {
         DueQueue queue = scope.openQueue(StoreLayout.getExpiryIndexName(spec));
         return () -> new Schedule(
-                "expiry of store " + spec.name(),
+                StoreLayout.getExpiryIndexName(spec),
                 queue,
                 0,
                 scope.getStores().openExpiringStore(spec, timeToLive)::expireEntry);
@@ -89,7 +119,7 @@ final class Scheduler {
         return () -> {
             TypedTimers<K> timers = scope.getStores().openTimers(binding.spec());
             TimerHandler<K> handler = scope.callFactory(binding.factory(), subject);
-            return new Schedule(subject, queue, 0, key -> timers.fireTimer(key, handler));
+            return new Schedule(StoreLayout.getName(binding.spec()), queue, 0, key -> timers.fireTimer(key, handler));
         };
     }
 
@@ -100,7 +130,11 @@ final class Scheduler {
         return () -> {
             TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(binding.spec());
             WindowHandler<K, V> handler = scope.callFactory(binding.factory(), subject);
-            return new Schedule(subject, queue, timestampOffsetMs, key -> windows.closeWindow(key, handler));
+            return new Schedule(
+                    StoreLayout.getName(binding.spec()),
+                    queue,
+                    timestampOffsetMs,
+                    key -> windows.closeWindow(key, handler));
         };
     }
 }

@@ -66,7 +66,8 @@ final class StagedOutputs extends RecordTransaction.Participant {
             long timestampMs,
             Headers headers) {
         Header[] headerArray = headers.toArray();
-        destination.checkRecord(key, PackedRecords.computeContentBytes(key, value, headerArray));
+        long contentBytes = PackedRecords.computeContentBytes(key, value, headerArray);
+        destination.checkRecord(key, contentBytes);
         // An output topic accepts every timestamp that the inputs do, which a worker checks at start.
         if (timestampMs > defaultTimestampMs) {
             destination.checkTimestamp(timestampMs);
@@ -74,6 +75,7 @@ final class StagedOutputs extends RecordTransaction.Participant {
         if (!records.hasUnmarkedRecords()) {
             transaction.enlist(this);
         }
+        transaction.countWrite(contentBytes);
         records.addRecord(
                 destination.getTopic(), destination.selectPartition(key), timestampMs, key, value, headerArray);
     }

@@ -7,14 +7,18 @@ import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordId;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +41,7 @@ final class TaskExecution implements Execution {
     private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
     private final List<MergeGroup> groups;
     private @Nullable Scheduler scheduler;
-    private @Nullable ProcessingException failure;
+
     private InputProgress drainedProgress;
     private boolean hasUndrainedWork;
     private long processedCount;
@@ -63,23 +67,52 @@ final class TaskExecution implements Execution {
 
     @Override
     public boolean processInput() {
-        if (failure != null) {
-            throw failure;
+
+        if (scheduler == null) {
+            scheduler = new Scheduler(application, scope);
         }
-        try {
-            if (scheduler == null) {
-                scheduler = new Scheduler(application, scope);
-            }
-            timestampLimitMs = 0;
-            boolean hasWorked = false;
-            for (MergeGroup group : groups) {
-                hasWorked |= processSlice(group, scheduler);
-            }
-            return hasWorked;
-        } catch (ProcessingException e) {
-            failure = e;
-            throw e;
+        timestampLimitMs = 0;
+        boolean hasWorked = false;
+        for (MergeGroup group : groups) {
+            hasWorked |= processSlice(group, scheduler);
         }
+        return hasWorked;
+    }
+
+    @Override
+    public void setFailurePolicy(FailurePolicy policy) {
+        scope.setFailurePolicy(policy);
+    }
+
+    @Override
+    public boolean hasPassed(RecordId record) {
+        if (!record.isInputRecord()) {
+            return scheduler != null && scheduler.hasPassed(record);
+        }
+        return inputs.stream()
+                .anyMatch(input -> input.getTopic().equals(record.source())
+                        && input.getQueue().getPosition().offset() > record.position());
+    }
+
+    @Override
+    public @Nullable RecordId findCurrentRecord() {
+        return inputs.stream()
+                .map(InputRunner::findCurrentRecord)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public @Nullable Stall findInputStall(long nowMs) {
+        Stall longest = null;
+        for (InputRunner<?, ?> input : inputs) {
+            Stall stall = input.getQueue().findStall(nowMs);
+            if (stall != null && (longest == null || stall.durationMs() > longest.durationMs())) {
+                longest = stall;
+            }
+        }
+        return longest;
     }
 
     @Override
@@ -172,14 +205,15 @@ final class TaskExecution implements Execution {
                 return 1;
             }
         }
+        boolean isRemoved;
         try {
-            input.processFirst();
+            isRemoved = input.processFirst();
         } catch (ProcessingException e) {
             scope.setStreamTimeMs(previousTimeMs);
             throw e;
         }
         processedCount++;
-        return 1L + valueBytes / VALUE_BYTES_PER_UNIT;
+        return isRemoved ? SLICE_UNITS : 1L + valueBytes / VALUE_BYTES_PER_UNIT;
     }
 
     private boolean isPlausible(long timestampMs) {

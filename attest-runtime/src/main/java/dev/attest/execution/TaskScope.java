@@ -15,6 +15,7 @@ import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.log.Topics;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
@@ -37,6 +38,7 @@ final class TaskScope implements TaskContext {
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final TypedStores stores;
     private long streamTimeMs;
+    private FailurePolicy failurePolicy = FailurePolicy.WITHOUT_RETRIES;
 
     TaskScope(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
         this.application = application;
@@ -99,6 +101,14 @@ final class TaskScope implements TaskContext {
         streamTimeMs = timeMs;
     }
 
+    FailurePolicy getFailurePolicy() {
+        return failurePolicy;
+    }
+
+    void setFailurePolicy(FailurePolicy policy) {
+        failurePolicy = policy;
+    }
+
     RecordTransaction getTransaction() {
         return transaction;
     }
@@ -134,14 +144,16 @@ final class TaskScope implements TaskContext {
         try {
             T result = call.get();
             transaction.rethrowStoreFailure();
+            transaction.rethrowStoreInterruption();
             return result;
         } catch (Throwable cause) {
-            transaction.abort(cause);
-            throw new ProcessingException(description.get() + " failed: " + cause, cause);
+            throw new ProcessingException(
+                    description.get() + " failed: " + ProcessingException.describeCause(cause),
+                    transaction.abort(cause));
         }
     }
 
-    private KeyValueBuffer getEntries(String name) {
+    KeyValueBuffer getEntries(String name) {
         return entriesByName.computeIfAbsent(
                 name, absent -> new PendingEntries(context.state().getKeyValueStore(name), transaction));
     }

@@ -1,6 +1,7 @@
 package dev.attest.metrics;
 
 import dev.attest.config.AttestConfig;
+import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.worker.WorkerStatus;
 import java.util.Optional;
@@ -25,7 +26,7 @@ public final class WorkerHealth {
 
     /**
      * Returns why a rolling restart should not go on to the next worker: this one is not a member, does not commit, or
-     * has a copy that is halted or still reads its changelog.
+     * has a copy that is stalled, is halted or still reads its changelog.
      */
     public Optional<String> findReadinessProblem(WorkerStatus status) {
         if (status.fault() != null) {
@@ -33,6 +34,15 @@ public final class WorkerHealth {
         }
         if (!status.hasJoined() || status.report().isLeaving()) {
             return Optional.of(status.hasJoined() ? "the worker is leaving" : "the worker has not joined");
+        }
+        for (CopyReport copy : status.report().copies()) {
+            Stall stall = copy.stall();
+            if (stall != null
+                    && stall.cause() != Stall.Cause.BACKLOG
+                    && (stall.durationMs() > progressTimeoutMs || isUnready(copy))) {
+                return Optional.of("task " + copy.partition() + " is " + copy.phase() + " and has not advanced for "
+                        + stall.durationMs() + " ms: " + stall.cause() + ": " + stall.detail());
+            }
         }
         if (status.report().stalledMs() > progressTimeoutMs) {
             return Optional.of("no progress for " + status.report().stalledMs() + " ms");

@@ -1,10 +1,12 @@
 package dev.attest.program;
 
 import dev.attest.log.LogException;
+import dev.attest.runtime.Stall;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
 import java.util.Collection;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one running task's input and stages its effects: state in the write buffer, outputs here. Between calls, the
@@ -17,11 +19,26 @@ public interface Execution extends AutoCloseable {
     /**
      * Processes a slice of the available input, about a millisecond of work, and returns whether it did any.
      *
-     * @throws ProcessingException if the task must halt; what is staged is still valid and is committed first
+     * @throws ProcessingException if user code failed. The next call tries again. What is staged is still valid,
+     *     unless {@link ProcessingException#isStoreInterrupted}
      * @throws StoreException unchanged, even if user code caught it; nothing staged may be committed
      * @throws LogException from an input cursor; what is staged is still valid
      */
     boolean processInput();
+
+    /** Replaces {@link FailurePolicy#WITHOUT_RETRIES}, before the first call of {@link #processInput}. */
+    void setFailurePolicy(FailurePolicy policy);
+
+    /** Returns whether {@code record} is no longer waiting to be processed. */
+    boolean hasPassed(RecordId record);
+
+    /** Returns the input record that user code is working on, or null. Any thread may call it, and can get a stale answer. */
+    @Nullable
+    RecordId findCurrentRecord();
+
+    /** Returns why an input delivers no records, or null. Its duration counts from the first call that found it. */
+    @Nullable
+    Stall findInputStall(long nowMs);
 
     /** Returns whether {@link #drain} has anything to commit, even if only a position moved. */
     boolean hasStagedProgress();

@@ -1,7 +1,6 @@
 package dev.attest.runtime;
 
 import java.util.Arrays;
-import java.util.Locale;
 
 /**
  * Why a task does not advance.
@@ -13,6 +12,8 @@ import java.util.Locale;
 public record Stall(Cause cause, String detail, long durationMs, boolean isMovable) {
     public static final int MAX_DETAIL_LENGTH = 300;
 
+    private static final long MIN_SIGNIFICANT_MS = 3_000;
+
     public Stall {
         detail = detail.length() <= MAX_DETAIL_LENGTH ? detail : detail.substring(0, MAX_DETAIL_LENGTH - 3) + "...";
     }
@@ -20,6 +21,15 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
     /** Creates a stall that is movable if {@code cause} can be local to one worker. */
     public Stall(Cause cause, String detail, long durationMs) {
         this(cause, detail, durationMs, cause.canBeLocal);
+    }
+
+    /** Returns whether an operator should see the stall. The coordinator also uses shorter ones. */
+    public boolean isSignificant() {
+        return durationMs >= MIN_SIGNIFICANT_MS || cause == Cause.FAILED_RECORD || cause == Cause.HALTED;
+    }
+
+    public Stall withDuration(long newDurationMs) {
+        return new Stall(cause, detail, newDurationMs, isMovable);
     }
 
     /** The codes are stored in heartbeats and never change. */
@@ -37,7 +47,8 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         RESTORING(10, false),
         NO_LIVE_OWNER(11, false),
         CHANGELOG_UNREACHABLE(12, true),
-        SUSPENDED(13, true);
+        SUSPENDED(13, true),
+        BACKLOG(14, false);
 
         private final int code;
         private final boolean canBeLocal;
@@ -57,11 +68,6 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
 
         public int getCode() {
             return code;
-        }
-
-        /** Returns the name in metric labels. */
-        public String getLabel() {
-            return name().toLowerCase(Locale.ROOT);
         }
     }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changelogOffset the offset that the copy has read or written up to, or -1 if it has no usable state
  * @param changelogLag the changelog offsets left to read, or -1 if unknown, as for a closed copy
+ * @param inputLag the input offsets left to process, or -1 if unknown. A standby has a lag only while no commit arrives
  * @param verdict the verdict of the latest acquisition, or of the rebuild or halt in progress
  * @param isBlocked whether this copy is unusable (a foreign or failing disk), so that another worker should run the task
  * @param processedCount the input records that this copy has processed since the worker started
@@ -63,6 +64,20 @@ public record CopyReport(
                 processedCount,
                 diskBytes,
                 newStall);
+    }
+
+    public CopyReport withInputLag(long newLag) {
+        return new CopyReport(
+                partition,
+                phase,
+                changelogOffset,
+                changelogLag,
+                newLag,
+                verdict,
+                isBlocked,
+                processedCount,
+                diskBytes,
+                stall);
     }
 
     public boolean isCaughtUpStandby() {

@@ -1,0 +1,31 @@
+package dev.attest.program;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decides which records an {@link Execution} leaves unprocessed. The defaults suit a run whose effects are discarded. */
+public interface FailurePolicy {
+    FailurePolicy WITHOUT_RETRIES = new FailurePolicy() {};
+
+    /** What became of a record that was not processed. */
+    enum Outcome {
+        DEAD_LETTERED,
+        SKIPPED,
+        REJECTED
+    }
+
+    /** Takes the place of a record's processing, so that no Serde, processor or handler sees it. */
+    record Removal(RecordId record, Outcome outcome, String reason) {}
+
+    /** Returns the record that must be removed without an attempt, or null. Its removal ends the slice. */
+    default @Nullable Removal getRemoval() {
+        return null;
+    }
+
+    /** Returns whether a further attempt is pointless, so that {@code record} may be dead-lettered. */
+    default boolean isPermanent(RecordId record, Throwable cause) {
+        return true;
+    }
+
+    /** Called when the removal is staged, so again if it does not commit. */
+    default void onRemoved(Removal removal) {}
+}
