@@ -94,6 +94,11 @@
         <artifactId>kafka-clients</artifactId>
         <version>${kafka.version}</version>
       </dependency>
+      <dependency>
+        <groupId>io.airlift</groupId>
+        <artifactId>aircompressor</artifactId>
+        <version>2.0.3</version>
+      </dependency>
       <!-- The version that kafka-clients uses at run time. -->
       <dependency>
         <groupId>at.yawk.lz4</groupId>

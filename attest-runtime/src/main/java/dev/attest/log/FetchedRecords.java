@@ -1,11 +1,15 @@
 package dev.attest.log;
 
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.RandomAccess;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Headers;
@@ -22,6 +26,9 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
     /** The length of a null key or value. */
     public static final int NULL_LENGTH = -1;
 
+    /** A header of 2 bytes takes about 100 on the heap. */
+    public static final int MAX_HEADER_COUNT = 10_000;
+
     public static final FetchedRecords EMPTY = new Builder().build(new TopicPartition("", 0), new byte[0]);
 
     private static final int OFFSET = 0;
@@ -36,15 +43,25 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
     private static final int INTS_PER_RECORD = 5;
 
     private final TopicPartition partition;
-    private final byte[] array;
+    /** Null if {@link #loader} provides the array. */
+    private final byte @Nullable [] array;
+
+    private final @Nullable Supplier<byte[]> loader;
     private final long[] longs;
     private final int[] ints;
     private final @Nullable String defect;
 
-    private FetchedRecords(TopicPartition partition, byte[] array, long[] longs, int[] ints, @Nullable String defect) {
+    private FetchedRecords(
+            TopicPartition partition,
+            byte @Nullable [] array,
+            @Nullable Supplier<byte[]> loader,
+            long[] longs,
+            int[] ints,
+            @Nullable String defect) {
         this.defect = defect;
         this.partition = partition;
         this.array = array;
+        this.loader = loader;
         this.longs = longs;
         this.ints = ints;
     }
@@ -55,6 +72,7 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
         return new FetchedRecords(
                 partition,
                 new byte[1],
+                null,
                 new long[] {offset, timestampMs},
                 new int[] {0, NULL_LENGTH, 0, NULL_LENGTH, leaderEpoch},
                 defect);
@@ -77,8 +95,11 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
         for (ConsumerRecord<byte[], byte[]> record : records) {
             RecordSpan.writeContent(
                     output, record.key(), record.value(), record.headers().toArray());
-            builder.addRecord(
-                    record.offset(), record.timestamp(), record.leaderEpoch().orElse(-1), input);
+            if (!builder.addRecord(
+                    record.offset(), record.timestamp(), record.leaderEpoch().orElse(-1), input)) {
+                throw new IllegalArgumentException(
+                        "the record at offset " + record.offset() + " has more than " + MAX_HEADER_COUNT + " headers");
+            }
         }
         return builder.build(
                 new TopicPartition(records.get(0).topic(), records.get(0).partition()), output.array());
@@ -117,7 +138,7 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
 
     /** Returns the array that holds all keys and values. The caller must not change it. */
     public byte[] getArray() {
-        return array;
+        return array != null ? array : Objects.requireNonNull(loader).get();
     }
 
     public int getKeyStart(int index) {
@@ -145,14 +166,14 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
     }
 
     public boolean hasHeaders(int index) {
-        return array[getHeadersStart(index)] != 0;
+        return getArray()[getHeadersStart(index)] != 0;
     }
 
     /** Returns a new, mutable copy. */
     public Headers readHeaders(int index) {
         return hasHeaders(index)
                 ? new RecordHeaders(
-                        RecordSpan.readHeaders(ByteBuffer.wrap(array).position(getHeadersStart(index))))
+                        RecordSpan.readHeaders(ByteBuffer.wrap(getArray()).position(getHeadersStart(index))))
                 : new RecordHeaders();
     }
 
@@ -178,7 +199,7 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
     }
 
     private byte @Nullable [] copyField(int start, int length) {
-        return length == NULL_LENGTH ? null : Arrays.copyOfRange(array, start, start + length);
+        return length == NULL_LENGTH ? null : Arrays.copyOfRange(getArray(), start, start + length);
     }
 
     /** Collects the index. It can be used again after {@link #build}. */
@@ -190,8 +211,10 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
         /**
          * Adds the record whose key, value and headers, encoded as in a Kafka record batch, start at the position of
          * {@code content}, and moves that position past them. Malformed content causes a {@link RuntimeException}.
+         *
+         * @return false, without adding the record, if it has more than {@link #MAX_HEADER_COUNT} headers
          */
-        public void addRecord(long offset, long timestampMs, int leaderEpoch, ByteBuffer content) {
+        public boolean addRecord(long offset, long timestampMs, int leaderEpoch, ByteBuffer content) {
             if (recordCount * LONGS_PER_RECORD == longs.length) {
                 longs = Arrays.copyOf(longs, 2 * longs.length);
                 ints = Arrays.copyOf(ints, 2 * ints.length);
@@ -208,9 +231,17 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
             ints[base + LEADER_EPOCH] = leaderEpoch;
             int headerCount = ByteUtils.readVarint(content);
             if (headerCount != 0) {
+                if (headerCount > MAX_HEADER_COUNT) {
+                    return false;
+                }
                 skipHeaders(headerCount, content);
             }
             recordCount++;
+            return true;
+        }
+
+        public void removeLastRecord() {
+            recordCount--;
         }
 
         public int getRecordCount() {
@@ -223,9 +254,31 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
 
         /** {@code array} holds each record at the position that it had in {@code content}. */
         public FetchedRecords build(TopicPartition partition, byte[] array) {
+            return build(partition, array, null);
+        }
+
+        /**
+         * Like {@link #build}, but the collector may take {@code array}, and {@code reload} then returns an equal one.
+         * Large records that wait in many tasks thus cannot exhaust the heap.
+         */
+        public FetchedRecords buildReloadable(TopicPartition partition, byte[] array, Supplier<byte[]> reload) {
+            AtomicReference<SoftReference<byte[]>> cache = new AtomicReference<>(new SoftReference<>(array));
+            return build(partition, null, () -> {
+                byte[] cached = Objects.requireNonNull(cache.get()).get();
+                if (cached == null) {
+                    cached = reload.get();
+                    cache.set(new SoftReference<>(cached));
+                }
+                return cached;
+            });
+        }
+
+        private FetchedRecords build(
+                TopicPartition partition, byte @Nullable [] array, @Nullable Supplier<byte[]> loader) {
             FetchedRecords records = new FetchedRecords(
                     partition,
                     array,
+                    loader,
                     Arrays.copyOf(longs, recordCount * LONGS_PER_RECORD),
                     Arrays.copyOf(ints, recordCount * INTS_PER_RECORD),
                     null);

@@ -65,6 +65,9 @@ final class KafkaLogReader implements LogReader, Client {
 
     private void runFetcher(Purpose purpose, ClientSettings settings) {
         try (Fetcher fetcher = new Fetcher(settings.createConsumerConfig(purpose), queues)) {
+            if (purpose == Purpose.INPUT) {
+                queues.useInputLimits(fetcher.getMaxPartitionBytes());
+            }
             activeFetcher = fetcher;
             while (!isClosed) {
                 fetcher.runStep();

@@ -117,7 +117,7 @@ final class BrokerFetcher {
         }
         if (!atEnd.isEmpty() && !isShortPolling) {
             Node connection = BrokerConnections.getConnection(broker, 1);
-            if (connections.connect(connection)) {
+            if (connect(connection, atEnd)) {
                 FetchKind kind = pacing == Pacing.IMMEDIATE ? FetchKind.DEFERRED_INPUT : FetchKind.LONG_POLL;
                 sendFetch(connection, atEnd, kind, maxBytes, settings.maxPartitionBytes());
                 isFetchingDeferredInput |= pacing == Pacing.IMMEDIATE;
@@ -125,7 +125,7 @@ final class BrokerFetcher {
             }
         }
         boolean needsBacklog = !behind.isEmpty() && behind.stream().anyMatch(Demand::isLow);
-        if ((needsBacklog || !withoutOffset.isEmpty() || !atEnd.isEmpty()) && connections.connect(broker)) {
+        if ((needsBacklog || !withoutOffset.isEmpty() || !atEnd.isEmpty()) && connect(broker, demands)) {
             if (!withoutOffset.isEmpty()) {
                 sendOffsetLookup(broker, withoutOffset);
             } else if (needsBacklog) {
@@ -145,6 +145,17 @@ final class BrokerFetcher {
 
     boolean isFetchingDeferredInput() {
         return isFetchingDeferredInput;
+    }
+
+    private boolean connect(Node connection, List<Demand> demands) {
+        if (connections.connect(connection)) {
+            return true;
+        }
+        String obstacle = connections.findObstacle(connection);
+        if (obstacle != null) {
+            demands.forEach(demand -> demand.cursor().state.recordError(obstacle));
+        }
+        return false;
     }
 
     private static boolean hasUrgentCursor(List<Demand> demands) {

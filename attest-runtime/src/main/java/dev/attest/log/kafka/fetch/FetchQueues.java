@@ -57,8 +57,7 @@ public final class FetchQueues {
     private final long minEvictionTimeoutNanos;
     private final LongSupplier nanoClock;
     private final Runnable wakeFetcher;
-    private final RecordDecoder decoder =
-            new RecordDecoder(Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8));
+    private final RecordDecoder decoder = new RecordDecoder(RecordDecoder.Policy.INTERNAL_TOPICS);
     private final Map<TopicPartition, QueueCursor> cursors = new LinkedHashMap<>();
     private final Queue<Runnable> pendingWakeups = new ConcurrentLinkedQueue<>();
     private long totalBytes;
@@ -83,6 +82,11 @@ public final class FetchQueues {
         cursor.error = readerError;
         wakeFetcher.run();
         return cursor;
+    }
+
+    /** Applies the limits of input records, and returns placeholders for those beyond them. Precedes the first fetch. */
+    public void useInputLimits(int maxPartitionFetchBytes) {
+        decoder.setPolicy(RecordDecoder.Policy.createForInput(maxPartitionFetchBytes));
     }
 
     /** Fails all cursors, also those that are opened later. */
@@ -217,13 +221,16 @@ public final class FetchQueues {
             }
             synchronized (FetchQueues.this) {
                 isDecoding = false;
-                returnedPosition = batch.next();
+                returnedPosition = batch == null ? returnedPosition : batch.next();
                 lastUseNanos = nanoClock.getAsLong();
                 evictionTimeoutNanos = minEvictionTimeoutNanos;
                 if (head.isFinished()) {
                     queue.remove();
                 }
                 addBytes((head.isFinished() ? 0 : computeSizeBytes(head)) - previousBytes);
+            }
+            if (batch == null) {
+                wakeup.run();
             }
             return batch;
         }

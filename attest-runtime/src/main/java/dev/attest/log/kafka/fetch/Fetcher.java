@@ -33,6 +33,9 @@ public final class Fetcher implements AutoCloseable {
     /** Routing visits every cursor, so with thousands of them it is spaced, and serves several events at once. */
     private static final int ROUTED_CURSORS_PER_MS = 256;
 
+    /** A former leader that has missed the election answers like the leader of a partition without new records. */
+    private static final long IDLE_METADATA_AGE_MS = 5_000;
+
     private record Deferral(long endNanos, CompletableFuture<@Nullable Void> completion) {}
 
     private final FetchQueues queues;
@@ -86,6 +89,10 @@ public final class Fetcher implements AutoCloseable {
         return deferral.completion();
     }
 
+    public int getMaxPartitionBytes() {
+        return settings.maxPartitionBytes();
+    }
+
     /** Thread-safe. */
     public void wakeUp() {
         connections.wakeUp();
@@ -125,19 +132,25 @@ public final class Fetcher implements AutoCloseable {
         nextRoutingNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(queues.getCursorCount() / ROUTED_CURSORS_PER_MS);
         long deadlineMs = queues.isCongested() ? nowMs + EVICTION_CHECK_INTERVAL_MS : Long.MAX_VALUE;
+        long idleLimitMs = nowMs - IDLE_METADATA_AGE_MS;
+        boolean isMetadataOld = connections.getMetadata().lastSuccessfulUpdate() < idleLimitMs;
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;
+            if (isMetadataOld && state.lastBatchMs < idleLimitMs) {
+                isMetadataOld = false;
+                connections.refreshMetadata();
+            }
             if (state.isInFlight) {
                 continue;
             }
-            if (!state.pollBackoff(nowMs)) {
+            if (nowMs < state.retryAtMs) {
                 deadlineMs = Math.min(deadlineMs, state.retryAtMs);
                 continue;
             }
             Node broker = selectBroker(demand, nowMs);
             if (broker == null) {
                 state.recordAttempt(Cursor.Stall.NO_BROKER, nowMs);
-                state.recordError("no current leader is known");
+                state.recordError(connections.describeDelay(null));
                 connections.refreshMetadata();
             } else {
                 demandsByBroker

@@ -27,6 +27,7 @@ final class PartitionState {
     /** Orders the cursors by their last response with batches. */
     long serviceNumber;
 
+    long lastBatchMs;
     long retryAtMs;
     int failureCount;
 
@@ -89,12 +90,6 @@ final class PartitionState {
         return durationMs < Cursor.MIN_STALL_MS
                 ? null
                 : new Cursor.Stall(durationMs, brokerId, Objects.requireNonNullElse(lastError, "no response"));
-    }
-
-    /** Returns whether the backoff has ended. It stays ended, even if the wall clock {@code nowMs} is set back. */
-    boolean pollBackoff(long nowMs) {
-        retryAtMs = nowMs >= retryAtMs ? 0 : retryAtMs;
-        return retryAtMs == 0;
     }
 
     /** Returns the position that a request names for a cursor at {@code position}. */

@@ -4,14 +4,11 @@ import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.store.InputPosition;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -20,24 +17,50 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decompresses and indexes {@link CommittedBatches} a bounded number of bytes at a time, however well they compress.
  * All cursors of a reader share one decoder's buffers. Thread-safe.
+ *
+ * <p>A record is <em>irregular</em> if it is larger than {@link #MAX_TARGET_BYTES} or has too many headers. It is
+ * returned alone: in an array that the collector may take, or as a placeholder if it is beyond a limit.
  */
 @SuppressWarnings("ByteBufferBackingArray") // This class allocates the buffer.
 final class RecordDecoder {
     static final int MAX_TARGET_BYTES = 128 << 10;
 
+    /** What one call decompresses without returning it. */
+    private static final int MAX_DISCARDED_BYTES = 8 << 20;
+
     private static final int MAX_VARINT_BYTES = 5;
     private static final byte[] NO_BYTES = new byte[0];
 
-    private final long maxRecordBytes;
-    private final BufferSupplier codecBuffers = BufferSupplier.create();
+    /**
+     * The treatment of large and malformed records.
+     *
+     * @param usesPlaceholders whether a record that cannot be decoded gives a {@linkplain FetchedRecords#getDefect
+     *     placeholder} instead of an exception
+     */
+    record Policy(long maxRecordBytes, boolean usesPlaceholders) {
+        static final Policy INTERNAL_TOPICS =
+                new Policy(Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8), false);
+
+        /** The limit does not depend on the heap size, so that all workers reject the same records. */
+        static Policy createForInput(int maxPartitionFetchBytes) {
+            return new Policy(Math.max(16 << 20, maxPartitionFetchBytes), true);
+        }
+    }
+
+    private Policy policy;
+    private final BufferSupplier codecBuffers = new CodecBuffers();
     private final FetchedRecords.Builder index = new FetchedRecords.Builder();
     /** The records before the position are indexed; the bytes from there to the limit are an incomplete record. */
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     private byte[] recycledArray = NO_BYTES;
 
-    RecordDecoder(long maxRecordBytes) {
-        this.maxRecordBytes = maxRecordBytes;
+    RecordDecoder(Policy policy) {
+        this.policy = policy;
+    }
+
+    synchronized void setPolicy(Policy policy) {
+        this.policy = policy;
     }
 
     /** The progress through one {@link CommittedBatches}. */
@@ -45,12 +68,20 @@ final class RecordDecoder {
         private final TopicPartition partition;
         private final CommittedBatches input;
         private final BatchView batch;
-        private @Nullable InputStream stream;
+        private @Nullable BatchStream stream;
         private byte[] incompleteRecord = NO_BYTES;
         private boolean isFinished;
+        private boolean isAtIrregularRecord;
+        /** Whether a result can still read the input's array. */
+        private boolean isArrayShared;
+        /** Why the rest of the current batch cannot be decoded. */
+        private @Nullable String batchDefect;
+
+        private long previousOffset;
 
         // The header of the current batch.
         private long baseOffset;
+        private long lastOffset;
         private long baseTimestampMs;
         private boolean usesAppendTime;
         private int leaderEpoch;
@@ -75,36 +106,136 @@ final class RecordDecoder {
             return input.bytes().length;
         }
 
-        /** Returns about {@code targetBytes} of records, or one larger record. Corrupt input causes any exception. */
-        Cursor.Batch decodeNext(int targetBytes) throws IOException {
+        /**
+         * Returns about {@code targetBytes} of records, or one irregular record. Returns null if it has only skipped
+         * bytes, so that the caller can do other work before the next call. Corrupt input can cause any exception.
+         */
+        Cursor.@Nullable Batch decodeNext(int targetBytes) throws IOException {
             synchronized (RecordDecoder.this) {
                 index.clear();
                 buffer.clear().limit(0);
                 reserveBytes(incompleteRecord.length);
                 buffer.limit(incompleteRecord.length).put(0, incompleteRecord);
-                while (!isFinished && (index.getRecordCount() == 0 || buffer.limit() < targetBytes)) {
-                    if (index.getRecordCount() == 0 && buffer.position() > 0) {
-                        // These records precede the start offset.
-                        buffer.compact().flip();
-                    }
-                    if (stream == null) {
-                        openBatch(targetBytes);
-                    } else {
-                        readRecords(stream, targetBytes);
-                    }
-                }
+                FetchedRecords records = decodeRecords(targetBytes);
                 incompleteRecord = Arrays.copyOfRange(buffer.array(), buffer.position(), buffer.limit());
-                FetchedRecords records = index.build(partition, copyRecords(targetBytes));
-                if (buffer.capacity() > 4 * MAX_TARGET_BYTES) {
-                    buffer = ByteBuffer.allocate(0);
+                if (stream != null) {
+                    stream.suspend();
+                }
+                if (isFinished) {
+                    return new Cursor.Batch(records, input.next());
                 }
                 int last = records.size() - 1;
-                return new Cursor.Batch(
-                        records,
-                        isFinished
-                                ? input.next()
-                                : new InputPosition(records.getOffset(last) + 1, records.getLeaderEpoch(last)));
+                return last < 0
+                        ? null
+                        : new Cursor.Batch(
+                                records, new InputPosition(records.getOffset(last) + 1, records.getLeaderEpoch(last)));
             }
+        }
+
+        private FetchedRecords decodeRecords(int targetBytes) throws IOException {
+            long discardedBytes = 0;
+            while (!isFinished && (index.getRecordCount() == 0 || canAddRecords(targetBytes))) {
+                if (index.getRecordCount() == 0 && buffer.position() > 0) {
+                    // These records precede the start offset.
+                    discardedBytes += buffer.position();
+                    buffer.compact().flip();
+                }
+                FetchedRecords single = null;
+                if (batchDefect != null) {
+                    single = rejectRestOfBatch(batchDefect);
+                } else if (stream != null || advanceBatch()) {
+                    try {
+                        discardedBytes += stream == null ? 0 : stream.discardSkippedBytes(MAX_DISCARDED_BYTES);
+                        if (discardedBytes >= MAX_DISCARDED_BYTES) {
+                            break;
+                        } else if (stream == null) {
+                            openBatch(targetBytes);
+                        } else if (isAtIrregularRecord) {
+                            single = readIrregularRecord(stream);
+                        } else {
+                            readRecords(stream, targetBytes);
+                        }
+                    } catch (RuntimeException e) {
+                        abandonBatch(e);
+                    }
+                }
+                if (single != null) {
+                    return single;
+                }
+            }
+            return index.build(partition, copyRecords(targetBytes));
+        }
+
+        private boolean canAddRecords(int targetBytes) {
+            return buffer.limit() < targetBytes && !isAtIrregularRecord && batchDefect == null;
+        }
+
+        /** Returns null if the record precedes the start offset. */
+        private @Nullable FetchedRecords readIrregularRecord(BatchStream source) throws IOException {
+            isAtIrregularRecord = false;
+            int sizeBytes = ByteUtils.readVarint(source);
+            long end = source.getPosition() + sizeBytes;
+            // The record's attributes.
+            source.skipLazily(1);
+            long timestampMs = computeTimestampMs(ByteUtils.readVarlong(source));
+            long offset = computeOffset(ByteUtils.readVarint(source));
+            int contentBytes = (int) (end - source.getPosition());
+            FetchedRecords result = null;
+            if (offset < input.startOffset()) {
+                source.skipLazily(contentBytes);
+            } else if (sizeBytes > policy.maxRecordBytes()) {
+                source.skipLazily(contentBytes);
+                result = rejectRecord(
+                        offset,
+                        timestampMs,
+                        "the record has " + sizeBytes + " bytes, and the limit is " + policy.maxRecordBytes());
+            } else {
+                byte[] content = source.readExactly(contentBytes);
+                ByteBuffer fields = ByteBuffer.wrap(content);
+                if (index.addRecord(offset, timestampMs, leaderEpoch, fields)) {
+                    checkRecordEnd(offset, fields, contentBytes);
+                    isArrayShared = true;
+                    result = index.buildReloadable(
+                            partition, content, source.createLoader(end - contentBytes, contentBytes));
+                } else {
+                    result = rejectRecord(
+                            offset,
+                            timestampMs,
+                            "the record has more than " + FetchedRecords.MAX_HEADER_COUNT + " headers");
+                }
+            }
+            previousOffset = offset;
+            remainingCount--;
+            return result;
+        }
+
+        private void abandonBatch(RuntimeException cause) {
+            if (!policy.usesPlaceholders()) {
+                throw cause;
+            }
+            batchDefect = cause instanceof InvalidRecordException ? cause.getMessage() : cause.toString();
+            isAtIrregularRecord = false;
+            buffer.limit(buffer.position());
+            closeBatch();
+        }
+
+        /** The placeholder has the batch's last offset, so that skipping it skips the batch. Null if no offset is left. */
+        private @Nullable FetchedRecords rejectRestOfBatch(String defect) {
+            batchDefect = null;
+            long firstOffset = Math.max(previousOffset + 1, input.startOffset());
+            return firstOffset > lastOffset
+                    ? null
+                    : rejectRecord(
+                            lastOffset,
+                            baseTimestampMs,
+                            "offsets " + firstOffset + " to " + lastOffset + " are in a malformed batch: " + defect);
+        }
+
+        private FetchedRecords rejectRecord(long offset, long timestampMs, String defect) {
+            if (!policy.usesPlaceholders()) {
+                throw new InvalidRecordException("at offset " + offset + ", " + defect);
+            }
+            return FetchedRecords.createUnreadable(partition, offset, timestampMs, leaderEpoch, defect);
         }
 
         /** Releases the codec's buffers, some of which are native memory. */
@@ -115,35 +246,49 @@ final class RecordDecoder {
             }
         }
 
-        private void openBatch(int targetBytes) {
+        /** Moves to the next batch with records and reads its header, or returns false at the end of the input. */
+        private boolean advanceBatch() {
             do {
                 if (!batch.advance()) {
                     isFinished = true;
-                    QueueArrays.releaseArray(input.bytes());
-                    return;
+                    if (!isArrayShared) {
+                        QueueArrays.releaseArray(input.bytes());
+                    }
+                    return false;
                 }
-            } while (batch.isControlBatch());
+            } while (batch.isControlBatch()
+                    || (batch.getRecordCount() == 0 && batch.getPayloadStart() == batch.getEnd()));
             baseOffset = batch.getBaseOffset();
+            lastOffset = batch.getNextOffset() - 1;
+            previousOffset = baseOffset - 1;
             usesAppendTime = batch.usesAppendTime();
             baseTimestampMs = batch.getBaseTimestampMs();
             leaderEpoch = batch.getLeaderEpoch();
             remainingCount = batch.getRecordCount();
-            if (remainingCount == 0) {
-                return;
-            }
+            return true;
+        }
+
+        private void openBatch(int targetBytes) {
             int start = batch.getPayloadStart();
             int payloadBytes = batch.getEnd() - start;
             int readBytes = payloadBytes <= targetBytes / 8 ? readAtOnce(batch.getCodec(), start, payloadBytes) : -1;
             if (readBytes >= 0) {
                 indexRecords(readBytes);
-                checkBatchEnd();
-            } else {
-                ByteBuffer payload =
-                        ByteBuffer.wrap(input.bytes(), start, payloadBytes).slice();
-                stream = Compression.of(batch.getCodec())
-                        .build()
-                        .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, codecBuffers);
+                if (!isAtIrregularRecord) {
+                    checkBatchEnd();
+                    return;
+                }
             }
+            stream = new BatchStream(batch.getCodec(), input.bytes(), start, payloadBytes, codecBuffers);
+            if (isAtIrregularRecord) {
+                stream.skipLazily(readBytes);
+                unreadRemainder(stream);
+            }
+        }
+
+        private void unreadRemainder(BatchStream source) {
+            source.unread(buffer.slice());
+            buffer.limit(buffer.position());
         }
 
         /** Returns the number of bytes that it put after the buffer's limit, or -1 if the payload needs a stream. */
@@ -160,12 +305,14 @@ final class RecordDecoder {
             return -1;
         }
 
-        private void readRecords(InputStream source, int targetBytes) throws IOException {
+        private void readRecords(BatchStream source, int targetBytes) throws IOException {
             int maxReadBytes = Math.max(targetBytes - buffer.limit(), targetBytes / 2);
             reserveBytes(maxReadBytes);
             int readBytes = source.readNBytes(buffer.array(), buffer.limit(), maxReadBytes);
             indexRecords(readBytes);
-            if (readBytes < maxReadBytes) {
+            if (isAtIrregularRecord) {
+                unreadRemainder(source);
+            } else if (readBytes < maxReadBytes) {
                 closeBatch();
                 checkBatchEnd();
             }
@@ -185,26 +332,25 @@ final class RecordDecoder {
             while (remainingCount > 0 && records.remaining() > MAX_VARINT_BYTES) {
                 int start = records.position();
                 int sizeBytes = ByteUtils.readVarint(records);
-                if (sizeBytes > records.remaining()) {
+                if (sizeBytes > Math.min(MAX_TARGET_BYTES, records.remaining())) {
                     records.position(start);
-                    checkRecordSize(sizeBytes);
+                    isAtIrregularRecord = sizeBytes > MAX_TARGET_BYTES;
                     return;
                 }
                 int end = records.position() + sizeBytes;
                 // The record's attributes, which are unused.
                 records.get();
-                long timestampDelta = ByteUtils.readVarlong(records);
-                long offset = baseOffset + ByteUtils.readVarint(records);
-                if (offset >= input.startOffset()) {
-                    index.addRecord(
-                            offset, baseTimestampMs + (usesAppendTime ? 0 : timestampDelta), leaderEpoch, records);
-                } else if (records.position() < end) {
-                    records.position(end);
+                long timestampMs = computeTimestampMs(ByteUtils.readVarlong(records));
+                long offset = computeOffset(ByteUtils.readVarint(records));
+                if (offset < input.startOffset()) {
+                    records.position(Math.max(end, records.position()));
+                } else if (!index.addRecord(offset, timestampMs, leaderEpoch, records)) {
+                    records.position(start);
+                    isAtIrregularRecord = true;
+                    return;
                 }
-                if (records.position() != end) {
-                    throw new InvalidRecordException(
-                            "the size of the record at offset " + offset + " does not match its content");
-                }
+                checkRecordEnd(offset, records, end);
+                previousOffset = offset;
                 remainingCount--;
             }
             if (remainingCount <= 0 && records.hasRemaining()) {
@@ -213,10 +359,26 @@ final class RecordDecoder {
             }
         }
 
-        private void checkRecordSize(int sizeBytes) {
-            if (sizeBytes > maxRecordBytes) {
-                throw new InvalidRecordException("the batch at offset " + baseOffset + " has a record of " + sizeBytes
-                        + " bytes, and this heap size allows " + maxRecordBytes);
+        private long computeTimestampMs(long timestampDelta) {
+            return baseTimestampMs + (usesAppendTime ? 0 : timestampDelta);
+        }
+
+        private long computeOffset(int offsetDelta) {
+            long offset = baseOffset + offsetDelta;
+            if (offset <= previousOffset || offset > lastOffset) {
+                throw new InvalidRecordException("a record has offset " + offset + ", which is out of order");
+            }
+            return offset;
+        }
+
+        /** Removes the record at {@code offset} from the index if its fields did not stop at {@code end}. */
+        private void checkRecordEnd(long offset, ByteBuffer fields, int end) {
+            if (fields.position() != end) {
+                if (offset >= input.startOffset()) {
+                    index.removeLastRecord();
+                }
+                throw new InvalidRecordException(
+                        "the size of the record at offset " + offset + " does not match its content");
             }
         }
     }

@@ -38,6 +38,7 @@ final class ResponseHandler {
     private final BrokerConnections connections;
     private final BatchFilter filter = new BatchFilter();
     private long serviceCount;
+    private long responseMs;
 
     ResponseHandler(BrokerConnections connections) {
         this.connections = connections;
@@ -45,6 +46,7 @@ final class ResponseHandler {
 
     /** Returns the size of the response's batches. A session's response omits the partitions without news. */
     long handleFetch(List<Demand> demands, FetchResponse response) {
+        responseMs = BrokerConnections.getNowMs();
         Map<TopicIndex, PartitionData> results = new HashMap<>();
         for (FetchResponseData.FetchableTopicResponse topic : response.data().responses()) {
             topic.partitions()
@@ -192,6 +194,7 @@ final class ResponseHandler {
         if (!pieces.isEmpty()) {
             cursor.state.serviceNumber = ++serviceCount;
             cursor.state.failureCount = 0;
+            cursor.state.lastBatchMs = responseMs;
         } else if (demand.position().offset() == LogReader.EARLIEST) {
             pieces.add(new CommittedBatches(new byte[0], position.offset(), position));
         }

@@ -33,7 +33,9 @@ final class BatchEncoder {
     private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES).position(HEADER_BYTES);
 
     BatchEncoder(Compression compression) {
-        this.compression = compression;
+        this.compression = NativeCodecs.isAvailable(compression.type())
+                ? compression
+                : Compression.lz4().build();
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.attest.log.kafka.protocol;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,10 +25,10 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ExponentialBackoff;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -47,6 +48,12 @@ public final class BrokerConnections implements AutoCloseable {
     /** After this time without a connection or an expected response, the broker may have failed. */
     private static final long SILENCE_TIMEOUT_MS = 500;
 
+    private static final long ROUTING_CHECK_INTERVAL_MS = 1_000;
+
+    /** What a broker answers to a request that is meant for another one. */
+    private static final Set<Errors> ROUTING_ERRORS =
+            Set.of(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_COORDINATOR, Errors.UNKNOWN_TOPIC_ID);
+
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -54,9 +61,27 @@ public final class BrokerConnections implements AutoCloseable {
         final int brokerId;
         long connectDeadlineMs = NEVER;
         long responseDeadlineMs = NEVER;
+        long nextRoutingCheckMs;
+        /** The consecutive checks that found one of {@link #ROUTING_ERRORS}. */
+        int routingErrorCount;
 
         Connection(int brokerId) {
             this.brokerId = brokerId;
+        }
+
+        void checkRouting(ClientResponse response) {
+            if (response.hasResponse() && response.receivedTimeMs() >= nextRoutingCheckMs && isRouted(response)) {
+                nextRoutingCheckMs = response.receivedTimeMs() + ROUTING_CHECK_INTERVAL_MS;
+                Set<Errors> errors = response.responseBody().errorCounts().keySet();
+                routingErrorCount = Collections.disjoint(errors, ROUTING_ERRORS) ? 0 : routingErrorCount + 1;
+            }
+        }
+
+        private static boolean isRouted(ClientResponse response) {
+            return switch (response.requestHeader().apiKey()) {
+                case METADATA, FIND_COORDINATOR, DESCRIBE_CONFIGS, API_VERSIONS -> false;
+                default -> true;
+            };
         }
     }
 
@@ -122,11 +147,11 @@ public final class BrokerConnections implements AutoCloseable {
         Node broker = source.get();
         while (broker == null || !connect(broker)) {
             if (getNowMs() > deadlineMs) {
-                throw new IOException("no connection to " + (broker == null ? "the broker" : broker));
+                throw new IOException(describeDelay(broker));
             }
             poll(10);
             if (broker != null && client.connectionFailed(broker)) {
-                throw new IOException("cannot connect to " + broker);
+                throw new IOException(describeDelay(broker));
             }
             broker = source.get();
         }
@@ -199,6 +224,11 @@ public final class BrokerConnections implements AutoCloseable {
         if (connection.responseDeadlineMs != NEVER) {
             return false;
         }
+        if (connection.routingErrorCount > 1) {
+            // The host name may have resolved to another broker, which the metadata does not show.
+            connection.routingErrorCount = 0;
+            client.disconnect(broker.idString());
+        }
         if (client.ready(broker, nowMs)) {
             connection.connectDeadlineMs = NEVER;
             return true;
@@ -212,6 +242,36 @@ public final class BrokerConnections implements AutoCloseable {
             refresher.requestProbe();
         }
         return false;
+    }
+
+    /** Returns why no request can be sent to {@code broker}, which is null if the metadata names none. */
+    public String describeDelay(@Nullable Node broker) {
+        String obstacle = findObstacle(broker);
+        return obstacle != null
+                ? obstacle
+                : broker == null ? "no current leader is known" : "no connection to " + broker;
+    }
+
+    /** Like {@link #describeDelay}, but returns null unless there is an error or a quota to name. */
+    public @Nullable String findObstacle(@Nullable Node broker) {
+        AuthenticationException refusal =
+                broker == null ? refresher.getAuthenticationError() : client.authenticationException(broker);
+        if (refusal != null) {
+            return "authentication failed: " + refusal.getMessage();
+        } else if (broker == null) {
+            return null;
+        } else if (client.connectionFailed(broker)) {
+            return "cannot connect to " + broker.host() + ":" + broker.port();
+        }
+        return client.throttleDelayMs(broker, getNowMs()) > 0 ? "throttled by a quota" : null;
+    }
+
+    /** Throws a failed authentication if no broker has ever answered, which suggests wrong settings. */
+    void checkInitialAuthentication() {
+        AuthenticationException refusal = refresher.getAuthenticationError();
+        if (refusal != null && metadata.lastSuccessfulUpdate() == 0) {
+            throw refusal;
+        }
     }
 
     /** {@code handler} runs inside {@link #poll}, which swallows its exceptions. */
@@ -236,6 +296,7 @@ public final class BrokerConnections implements AutoCloseable {
                     if (response.wasDisconnected()) {
                         refresher.requestProbe();
                     }
+                    connection.checkRouting(response);
                     handler.onComplete(response);
                 }),
                 nowMs);
@@ -259,8 +320,8 @@ public final class BrokerConnections implements AutoCloseable {
     }
 
     /**
-     * Does network I/O for at most {@code timeoutMs}, and throws authentication and authorisation errors. The record
-     * batches in a response are valid until the next call.
+     * Does network I/O for at most {@code timeoutMs}, and throws authorisation errors. A failed authentication is
+     * retried like any failed connection. The record batches in a response are valid until the next call.
      */
     public void poll(long timeoutMs) throws InterruptedException {
         selector.completedReceives().forEach(receive -> Utils.closeQuietly(receive, "response"));
@@ -334,9 +395,9 @@ public final class BrokerConnections implements AutoCloseable {
         return connections.computeIfAbsent(broker.idString(), unused -> new Connection(broker.id()));
     }
 
-    /** The network client compares this clock with its own readings. */
+    /** Returns the monotonic time that the network client also reads. */
     public static long getNowMs() {
-        return Time.SYSTEM.milliseconds();
+        return MonotonicTime.INSTANCE.milliseconds();
     }
 
     @Override

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While a broker does not answer, it probes the broker list, which costs the same for any number of partitions. The
  * controller removes a broker from that list when it elects new leaders for its partitions.
+ *
+ * <p>A broker that is cut off from the controller goes on answering from its old metadata, without any error. So the
+ * list is also probed periodically, and successive requests go to different brokers.
  */
 final class MetadataRefresher extends ManualMetadataUpdater {
     static final long RETRY_INTERVAL_MS = 100;
@@ -32,20 +35,30 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     /** Finds a leader that changed while the silent broker stayed in the list. */
     private static final long MAX_PROBED_AGE_MS = 2_000;
 
+    private static final long PROBE_PERIOD_MS = 2_000;
+
+    /** The number of brokers that take turns as the source. Each costs a connection. */
+    private static final int ROTATED_SOURCE_COUNT = 3;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Metadata metadata;
     private final int requestTimeoutMs;
     private final boolean usesBootstrapAgain;
     private List<Node> bootstrapNodes = List.of();
-    /** The brokers in a random order, then the bootstrap servers. */
-    private List<Node> sources = List.of();
-    /** A repeated request goes elsewhere, because a broker that is cut off from the controller gives stale answers. */
+    /** The brokers in the order of their turns, which starts as a random one. */
+    private final List<Node> brokers = new ArrayList<>();
+
     private @Nullable Node lastSource;
+    /** Whether the next request asks {@link #lastSource} for more, as opposed to checking its answer elsewhere. */
+    private boolean prefersLastSource;
+
+    private @Nullable AuthenticationException authenticationError;
 
     private long dueSinceMs = NEVER;
     private long nextRequestMs;
     private long nextProbeMs;
+    private long periodicProbeMs = NEVER;
     private long updatedMs;
     private boolean isProbeRequested;
     private boolean isResetRequested;
@@ -65,8 +78,14 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     }
 
     void requestNewTopics() {
-        lastSource = null;
+        prefersLastSource = true;
         metadata.requestUpdateForNewTopics();
+    }
+
+    /** Returns the last failed authentication since the last metadata response. */
+    @Nullable
+    AuthenticationException getAuthenticationError() {
+        return authenticationError;
     }
 
     /** Returns whether a broker has asked the client to close its connections since the last call. */
@@ -80,16 +99,21 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     long sendRequest(NetworkClient client, long nowMs) {
         long updateDelayMs = metadata.timeToNextUpdate(nowMs);
         long delayMs = Math.max(
-                nextRequestMs - nowMs, Math.min(updateDelayMs, isProbeRequested ? nextProbeMs - nowMs : NEVER));
+                nextRequestMs - nowMs,
+                Math.min(updateDelayMs, (isProbeRequested ? nextProbeMs : periodicProbeMs) - nowMs));
         if (delayMs > 0) {
             return delayMs;
         }
         dueSinceMs = Math.min(dueSinceMs, nowMs);
+        if (nowMs >= periodicProbeMs) {
+            connectSources(client, brokers, ROTATED_SOURCE_COUNT, nowMs);
+        }
         Node source = selectSource(client, nowMs);
         if (source != null) {
-            Metadata.MetadataRequestAndVersion update = updateDelayMs == 0 || nowMs - updatedMs > MAX_PROBED_AGE_MS
-                    ? metadata.newMetadataRequestAndVersion(nowMs)
-                    : null;
+            Metadata.MetadataRequestAndVersion update =
+                    updateDelayMs == 0 || (isProbeRequested && nowMs - updatedMs > MAX_PROBED_AGE_MS)
+                            ? metadata.newMetadataRequestAndVersion(nowMs)
+                            : null;
             MetadataRequest.Builder request = update != null
                     ? update.requestBuilder
                     : new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false);
@@ -103,6 +127,7 @@ final class MetadataRefresher extends ManualMetadataUpdater {
                             response -> handleResponse(source, update, response)),
                     nowMs);
             nextRequestMs = nowMs + RETRY_INTERVAL_MS;
+            prefersLastSource = false;
         }
         return RETRY_INTERVAL_MS;
     }
@@ -110,22 +135,35 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     /** Returns a source that is connected and idle, or starts to connect to as many as the wait so far allows. */
     private @Nullable Node selectSource(NetworkClient client, long nowMs) {
         long connectCount = 1 + (nowMs - dueSinceMs) / RETRY_INTERVAL_MS;
-        Node avoided = connectCount == 1 && nowMs - updatedMs < MAX_PROBED_AGE_MS ? lastSource : null;
-        List<Node> candidates =
-                sources.stream().filter(source -> !source.equals(avoided)).toList();
+        List<Node> candidates = new ArrayList<>(brokers);
+        if (brokers.isEmpty() || (usesBootstrapAgain && connectCount > 1)) {
+            candidates.addAll(bootstrapNodes);
+        } else if (connectCount == 1 && lastSource != null) {
+            if (prefersLastSource) {
+                candidates.add(0, lastSource);
+            } else if (brokers.size() > 1) {
+                candidates.remove(lastSource);
+            }
+        }
         for (Node candidate : candidates) {
             if (client.isReady(candidate, nowMs)) {
                 return candidate;
             }
         }
+        connectSources(client, candidates, connectCount, nowMs);
+        return null;
+    }
+
+    /** Connects to the first {@code count} of {@code candidates}, not counting those whose last attempt failed. */
+    private static void connectSources(NetworkClient client, List<Node> candidates, long count, long nowMs) {
+        long remainingCount = count;
         for (Node candidate : candidates) {
             boolean hasFailed = client.connectionFailed(candidate);
             client.ready(candidate, nowMs);
-            if (!hasFailed && --connectCount == 0) {
+            if (!hasFailed && --remainingCount == 0) {
                 break;
             }
         }
-        return null;
     }
 
     private void handleResponse(
@@ -141,6 +179,13 @@ final class MetadataRefresher extends ManualMetadataUpdater {
         boolean hasOtherBrokers =
                 body.brokers().size() != fetchNodes().size() || !body.brokers().containsAll(fetchNodes());
         lastSource = source;
+        authenticationError = null;
+        if (brokers.remove(source)) {
+            brokers.add(Math.min(brokers.size(), ROTATED_SOURCE_COUNT - 1), source);
+        }
+        if (periodicProbeMs == NEVER || nowMs >= periodicProbeMs) {
+            periodicProbeMs = nowMs + PROBE_PERIOD_MS;
+        }
         dueSinceMs = NEVER;
         nextRequestMs = nowMs;
         nextProbeMs = nowMs + RETRY_INTERVAL_MS;
@@ -149,10 +194,9 @@ final class MetadataRefresher extends ManualMetadataUpdater {
             metadata.update(update.requestVersion, body, update.isPartialUpdate, nowMs);
             updatedMs = nowMs;
             if (hasOtherBrokers) {
-                List<Node> nodes = new ArrayList<>(fetchNodes());
-                Collections.shuffle(nodes);
-                nodes.addAll(usesBootstrapAgain ? bootstrapNodes : List.of());
-                sources = nodes;
+                brokers.clear();
+                brokers.addAll(fetchNodes());
+                Collections.shuffle(brokers);
             }
         } else if (hasOtherBrokers) {
             requestNewTopics();
@@ -171,13 +215,13 @@ final class MetadataRefresher extends ManualMetadataUpdater {
 
     @Override
     public void handleServerDisconnect(long nowMs, String nodeId, Optional<AuthenticationException> error) {
-        error.ifPresent(metadata::fatalError);
+        authenticationError = error.orElse(authenticationError);
     }
 
     @Override
     public void rebootstrap(long nowMs) {
         isResetRequested = true;
-        sources = bootstrapNodes;
+        brokers.clear();
         metadata.rebootstrap();
     }
 
@@ -190,7 +234,6 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     public void bootstrap(List<InetSocketAddress> addresses) {
         metadata.bootstrap(addresses);
         bootstrapNodes = fetchNodes();
-        sources = bootstrapNodes;
     }
 
     @Override

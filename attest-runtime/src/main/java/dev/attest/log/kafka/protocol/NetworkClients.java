@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
@@ -12,12 +13,12 @@ import org.apache.kafka.clients.DefaultHostResolver;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.MetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Creates Kafka's network classes from the settings of any Kafka client. */
@@ -46,12 +47,12 @@ final class NetworkClients {
                 NetworkReceive.UNLIMITED,
                 config.getLong("connections.max.idle.ms"),
                 createDisabledMetrics(),
-                Time.SYSTEM,
+                MonotonicTime.INSTANCE,
                 "attest",
                 Map.of(),
                 /* metricsPerConnection= */ false,
                 /* recordTimePerConnection= */ false,
-                ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+                ClientUtils.createChannelBuilder(config, MonotonicTime.INSTANCE, logContext),
                 buffers,
                 logContext) {
             /** A large response arrives in many pieces, and the callers' work for each costs more than reading it. */
@@ -96,7 +97,7 @@ final class NetworkClients {
                 config.getInt("request.timeout.ms"),
                 config.getLong("socket.connection.setup.timeout.ms"),
                 config.getLong("socket.connection.setup.timeout.max.ms"),
-                Time.SYSTEM,
+                MonotonicTime.INSTANCE,
                 /* discoverBrokerVersions= */ true,
                 new ApiVersions(),
                 /* throttleTimeSensor= */ null,
@@ -106,7 +107,29 @@ final class NetworkClients {
                 config.getLong("metadata.recovery.rebootstrap.trigger.ms"),
                 getRecoveryStrategy(config),
                 ClientUtils.bootstrapConfiguration(config, config.getList("bootstrap.servers")),
-                config.getBoolean("metadata.cluster.check.enable"));
+                config.getBoolean("metadata.cluster.check.enable")) {
+            /** The superclass knows a connection by its broker ID alone, but another broker can take over its address. */
+            private final Map<String, Node> targets = new HashMap<>();
+
+            @Override
+            public boolean ready(Node node, long nowMs) {
+                if (hasOtherAddress(node)) {
+                    disconnect(node.idString());
+                }
+                targets.put(node.idString(), node);
+                return super.ready(node, nowMs);
+            }
+
+            @Override
+            public boolean isReady(Node node, long nowMs) {
+                return !hasOtherAddress(node) && super.isReady(node, nowMs);
+            }
+
+            private boolean hasOtherAddress(Node node) {
+                Node target = targets.getOrDefault(node.idString(), node);
+                return target.port() != node.port() || !target.host().equals(node.host());
+            }
+        };
     }
 
     static MetadataRecoveryStrategy getRecoveryStrategy(AbstractConfig config) {

@@ -151,6 +151,7 @@ public final class RequestLoop implements Runnable {
         long delayMs = sendRequests(connections, nowMs) - nowMs;
         try {
             connections.poll(Math.max(0, delayMs));
+            connections.checkInitialAuthentication();
         } catch (KafkaException e) {
             Predicate<String> isAffected = BrokerConnections.getAffectedTopics(e);
             for (Call<?, ?> call : calls) {
@@ -172,7 +173,9 @@ public final class RequestLoop implements Runnable {
         for (Call<?, ?> call : calls) {
             if (nowMs >= call.deadlineMs) {
                 call.result.completeExceptionally(new TimeoutException(
-                        "no answer from Kafka within " + call.policy.timeoutMs() + " ms", call.lastError));
+                        "no answer from Kafka within " + call.policy.timeoutMs() + " ms: "
+                                + call.describeDelay(connections),
+                        call.lastError));
             }
             if (call.result.isDone()) {
                 continue;
@@ -220,11 +223,21 @@ public final class RequestLoop implements Runnable {
             deadlineMs = BrokerConnections.getNowMs() + policy.timeoutMs();
         }
 
+        String describeDelay(BrokerConnections connections) {
+            if (isInFlight) {
+                return "no response from " + connection;
+            }
+            return retryAtMs >= deadlineMs
+                    ? "every attempt failed"
+                    : connections.describeDelay(connection.isEmpty() ? null : connection);
+        }
+
         @Nullable
         Node findConnection(BrokerConnections connections) {
             try {
                 Node broker = route.findBroker(connections);
                 if (broker == null) {
+                    connection = Node.noNode();
                     return null;
                 }
                 connection = BrokerConnections.getConnection(broker, policy.connectionIndex());
@@ -278,7 +291,7 @@ public final class RequestLoop implements Runnable {
 
         private void handleError(RuntimeException error, BrokerConnections connections) {
             route.handleFailure();
-            if (error instanceof InvalidMetadataException) {
+            if (error instanceof InvalidMetadataException || error instanceof TimeoutException) {
                 connections.refreshMetadata();
             }
             if (policy.isRepeatable() && error instanceof RetriableException) {

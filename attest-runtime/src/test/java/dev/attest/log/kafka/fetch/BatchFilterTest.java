@@ -45,7 +45,7 @@ class BatchFilterTest {
     private record Abort(long producerId, long firstOffset, long markerOffset) {}
 
     private final BatchFilter filter = new BatchFilter();
-    private final RecordDecoder decoder = new RecordDecoder(MAX_RECORD_BYTES);
+    private final RecordDecoder decoder = new RecordDecoder(new RecordDecoder.Policy(MAX_RECORD_BYTES, false));
 
     @Test
     void returnsExactlyTheCommittedRecordsFromAnyOffsetInResponsesOfAnySize() throws IOException {
@@ -149,7 +149,7 @@ class BatchFilterTest {
     void recordAboveTheSizeLimitIsRefused() {
         RecordDecoder.Source source = openSource(
                 MemoryRecords.withRecords(Compression.zstd().build(), new SimpleRecord(new byte[MAX_RECORD_BYTES])));
-        assertThatThrownBy(() -> source.decodeNext(1_000)).hasMessageContaining("allows " + MAX_RECORD_BYTES);
+        assertThatThrownBy(() -> source.decodeNext(1_000)).hasMessageContaining("the limit is " + MAX_RECORD_BYTES);
     }
 
     @Test

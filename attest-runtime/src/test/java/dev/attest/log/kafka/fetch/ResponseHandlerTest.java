@@ -108,16 +108,6 @@ class ResponseHandlerTest {
         assertThatThrownBy(cursor::poll).isExactlyInstanceOf(LogException.class);
     }
 
-    @Test
-    void backoffThatHasEndedDoesNotResumeWhenTheClockIsSetBack() {
-        PartitionState state = openCursor(POSITION).state;
-        respond(createError(Errors.NOT_LEADER_OR_FOLLOWER));
-        long retryAtMs = state.retryAtMs;
-        assertThat(state.pollBackoff(retryAtMs - 1)).isFalse();
-        assertThat(state.pollBackoff(retryAtMs)).isTrue();
-        assertThat(state.pollBackoff(retryAtMs - 60_000)).isTrue();
-    }
-
     private QueueCursor openCursor(InputPosition start) {
         return (QueueCursor) queues.openCursor(new TopicPartition("topic", 0), start, () -> {});
     }

@@ -1,0 +1,176 @@
+package dev.attest.log.kafka.fetch;
+
+import dev.attest.log.kafka.protocol.NativeCodecs;
+import io.airlift.compress.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decompressed content of one record batch. A batch chooses the size of its codec's buffers, so the collector may
+ * take those of a suspended stream, which then decompresses again up to its position. Not thread-safe.
+ *
+ * <p>An {@link InvalidRecordException} is a property of the batch. An {@link IOException} comes from the codec, and can
+ * also have a cause in this process.
+ */
+final class BatchStream extends InputStream {
+    private static final int SKIP_BUFFER_BYTES = 32 << 10;
+
+    private final CompressionType codec;
+    private final byte[] array;
+    private final int payloadStart;
+    private final int payloadBytes;
+    private final BufferSupplier buffers;
+    private @Nullable InputStream decompressor;
+    private @Nullable SoftReference<InputStream> suspendedDecompressor;
+    private long decompressedBytes;
+    /** Bytes that were given back. They end at {@link #nextPosition}. */
+    private ByteBuffer unreadBytes = ByteBuffer.allocate(0);
+
+    private long nextPosition;
+
+    BatchStream(CompressionType codec, byte[] array, int payloadStart, int payloadBytes, BufferSupplier buffers) {
+        this.codec = codec;
+        this.array = array;
+        this.payloadStart = payloadStart;
+        this.payloadBytes = payloadBytes;
+        this.buffers = buffers;
+    }
+
+    long getPosition() {
+        return nextPosition - unreadBytes.remaining();
+    }
+
+    /** Throws at the end of the content, because only a field of a record is read this way. */
+    @Override
+    public int read() throws IOException {
+        return Byte.toUnsignedInt(readExactly(1)[0]);
+    }
+
+    @Override
+    public int read(byte[] target, int start, int length) throws IOException {
+        if (unreadBytes.hasRemaining()) {
+            int byteCount = Math.min(length, unreadBytes.remaining());
+            unreadBytes.get(target, start, byteCount);
+            return byteCount;
+        }
+        discardSkippedBytes(Long.MAX_VALUE);
+        int byteCount = decompress(target, start, length);
+        nextPosition = decompressedBytes;
+        return byteCount;
+    }
+
+    byte[] readExactly(int byteCount) throws IOException {
+        byte[] bytes = new byte[byteCount];
+        if (readNBytes(bytes, 0, byteCount) < byteCount) {
+            throw describeTruncation();
+        }
+        return bytes;
+    }
+
+    /** Gives back {@code bytes}, which were the last to be read. */
+    void unread(ByteBuffer bytes) {
+        unreadBytes = ByteBuffer.allocate(bytes.remaining() + unreadBytes.remaining())
+                .put(bytes)
+                .put(unreadBytes)
+                .flip();
+    }
+
+    /** Takes constant time. The work is left to {@link #discardSkippedBytes} or the next read. */
+    void skipLazily(long byteCount) {
+        int unreadCount = (int) Math.min(byteCount, unreadBytes.remaining());
+        unreadBytes.position(unreadBytes.position() + unreadCount);
+        nextPosition += byteCount - unreadCount;
+    }
+
+    /** Decompresses up to the position, but stops once it has {@code maxBytes}. Returns the number of bytes. */
+    long discardSkippedBytes(long maxBytes) throws IOException {
+        resume();
+        long byteCount = Math.min(maxBytes, nextPosition - decompressedBytes);
+        byte[] discarded = new byte[(int) Math.min(byteCount, SKIP_BUFFER_BYTES)];
+        for (long end = decompressedBytes + byteCount; decompressedBytes < end; ) {
+            if (decompress(discarded, 0, (int) Math.min(discarded.length, end - decompressedBytes)) < 0) {
+                throw describeTruncation();
+            }
+        }
+        return byteCount;
+    }
+
+    /** Returns a thread-safe function that decompresses {@code byteCount} bytes at {@code position} again. */
+    Supplier<byte[]> createLoader(long position, int byteCount) {
+        return () -> {
+            try (BatchStream copy =
+                    new BatchStream(codec, array, payloadStart, payloadBytes, BufferSupplier.NO_CACHING)) {
+                copy.skipLazily(position);
+                return copy.readExactly(byteCount);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
+
+    /** Lets the collector take the codec's buffers until the next read, unless they are native memory. */
+    void suspend() {
+        if (decompressor != null && !(codec == CompressionType.ZSTD && NativeCodecs.isAvailable(codec))) {
+            suspendedDecompressor = new SoftReference<>(decompressor);
+            decompressor = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        resume();
+        Utils.closeQuietly(decompressor, "record batch");
+        decompressor = null;
+        unreadBytes = ByteBuffer.allocate(0);
+    }
+
+    private void resume() {
+        if (suspendedDecompressor != null) {
+            decompressor = suspendedDecompressor.get();
+            suspendedDecompressor = null;
+            decompressedBytes = decompressor == null ? 0 : decompressedBytes;
+        }
+    }
+
+    private int decompress(byte[] target, int start, int length) throws IOException {
+        try {
+            decompressor = decompressor != null ? decompressor : openDecompressor();
+            int byteCount = decompressor.read(target, start, length);
+            decompressedBytes += Math.max(0, byteCount);
+            return byteCount;
+        } catch (InvalidRecordException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            throw new IOException("cannot decompress a " + codec + " batch: " + e, e);
+        }
+    }
+
+    private InputStream openDecompressor() {
+        ByteBuffer payload = ByteBuffer.wrap(array, payloadStart, payloadBytes).slice();
+        if (codec == CompressionType.SNAPPY) {
+            SnappyBlocks.checkSizes(payload);
+        }
+        if (NativeCodecs.isAvailable(codec)) {
+            return Compression.of(codec).build().wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, buffers);
+        }
+        return codec == CompressionType.SNAPPY
+                ? SnappyBlocks.openStream(payload)
+                : new ZstdInputStream(new ByteArrayInputStream(array, payloadStart, payloadBytes));
+    }
+
+    private static InvalidRecordException describeTruncation() {
+        return new InvalidRecordException("the content ends inside a record");
+    }
+}
