@@ -151,6 +151,35 @@ class ConsumerComparisonIT {
     }
 
     @Test
+    void missingLeaderEpochIsALossUnlessCompactionExplainsIt() {
+        TopicPartition plain = createTopic("lost-epoch", 1, Map.of()).get(0);
+        TopicPartition compacted = createTopic(
+                        "compacted-epoch",
+                        1,
+                        Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"))
+                .get(0);
+        InputPosition position = new InputPosition(1, 1);
+        try (Log log = connect(Map.of())) {
+            for (TopicPartition partition : List.of(plain, compacted)) {
+                fixture.append(log, partition, "a");
+                fixture.append(log, partition, "b");
+                // The leader's log then has epochs 0 and 2.
+                changeLeader(partition);
+                changeLeader(partition);
+            }
+            fixture.waitUntil(() -> !fixture.readThroughBarrier(log, compacted).contains("b"));
+            LogReader reader = log.openReader(LogReader.Purpose.INPUT);
+            CursorProbe valid = new CursorProbe(reader, compacted, position);
+            CursorProbe lost = new CursorProbe(reader, plain, position);
+
+            fixture.waitUntil(() -> valid.drain().offset() > 2);
+            assertThatThrownBy(() -> fixture.waitUntil(() -> lost.drain().offset() > 1))
+                    .isInstanceOf(PositionLostException.class)
+                    .hasMessageContaining("lacks leader epoch 1");
+        }
+    }
+
+    @Test
     void cursorDoesNotContinueInARecreatedTopic() {
         TopicPartition partition = createTopic("recreated", 1, Map.of()).get(0);
         try (Log log = connect(Map.of())) {

@@ -1,0 +1,241 @@
+package dev.attest.faults.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.attest.faults.log.VirtualCluster.Treatment;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The production Kafka clients under faults of the protocol. A seed fixes the order and the parameters of the faults,
+ * but not the interleaving of threads. {@code -Dseed} and {@code -DseedCount} select the seeds.
+ */
+class ProtocolFaultIT {
+    private static final long FIRST_SEED = Long.getLong("seed", 1);
+    private static final int SEED_COUNT = Integer.getInteger("seedCount", 2);
+    private static final int MAX_CONCURRENT_SEEDS = 10;
+
+    private static final List<ApiKeys> APIS = List.of(
+            ApiKeys.FETCH,
+            ApiKeys.PRODUCE,
+            ApiKeys.LIST_OFFSETS,
+            ApiKeys.METADATA,
+            ApiKeys.DESCRIBE_CONFIGS,
+            ApiKeys.FIND_COORDINATOR,
+            ApiKeys.INIT_PRODUCER_ID,
+            ApiKeys.ADD_PARTITIONS_TO_TXN,
+            ApiKeys.END_TXN,
+            ApiKeys.DESCRIBE_TRANSACTIONS);
+    private static final List<Errors> ERRORS =
+            Stream.of(Errors.values()).filter(error -> error != Errors.NONE).toList();
+    private static final List<Errors> TRANSIENT_ERRORS = ERRORS.stream()
+            .filter(error -> error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE)
+            .toList();
+
+    private enum Fault {
+        TRANSIENT_ERROR_CODES,
+        LOST_MESSAGES,
+        THROTTLING,
+        FAILED_AUTHENTICATION,
+        UNREACHABLE_BROKER,
+        DEAD_BROKER,
+        DEPOSED_BROKER,
+        SWAPPED_ADDRESSES,
+        NEW_ADDRESSES,
+        OUTDATED_NAME_RESOLUTION
+    }
+
+    private static LocalCluster real;
+
+    @BeforeAll
+    static void startBroker(@TempDir Path directory) {
+        real = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        real.close();
+    }
+
+    @Test
+    void everyOperationRecoversFromEveryFault() throws Exception {
+        ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_SEEDS);
+        try {
+            List<Callable<String>> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                    .<Callable<String>>mapToObj(seed -> () -> runSeed(seed))
+                    .toList();
+            List<String> failures = new ArrayList<>();
+            for (Future<String> run : executor.invokeAll(runs)) {
+                failures.add(run.get());
+            }
+            assertThat(failures).filteredOn(failure -> !failure.isEmpty()).isEmpty();
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    @Test
+    void everyOperationSurvivesEveryErrorCode() throws InterruptedException {
+        Random random = new Random(FIRST_SEED);
+        Map<ApiKeys, Queue<Errors>> remainingErrors = new EnumMap<>(ApiKeys.class);
+        for (ApiKeys api : APIS) {
+            List<Errors> errors = new ArrayList<>(ERRORS);
+            Collections.shuffle(errors, random);
+            remainingErrors.put(api, new ConcurrentLinkedQueue<>(errors));
+        }
+        try (VirtualCluster cluster = createCluster();
+                ClientWorkload workload = new ClientWorkload(real, cluster)) {
+            workload.expectsFatalErrors = true;
+            cluster.treatments = api -> {
+                Errors error = APIS.contains(api) && random.nextBoolean()
+                        ? remainingErrors.get(api).poll()
+                        : null;
+                return error == null ? Treatment.NONE : new Treatment(error, api == ApiKeys.FETCH ? 1 : 0, false, 0);
+            };
+            await().atMost(Duration.ofMinutes(5))
+                    .untilAsserted(() -> assertThat(remainingErrors)
+                            .allSatisfy((api, errors) -> assertThat(errors).isEmpty()));
+            workload.verifyResults();
+        }
+    }
+
+    @Test
+    void checkDetectsARepeatedAppend() {
+        try (VirtualCluster cluster = createCluster();
+                ClientWorkload workload = new ClientWorkload(real, cluster)) {
+            cluster.treatments = api -> new Treatment(Errors.NONE, api == ApiKeys.PRODUCE ? 2 : 1, false, 0);
+            workload.waitForProgress();
+            assertThatThrownBy(workload::verifyResults).hasMessageContaining("appended values");
+        }
+    }
+
+    private static VirtualCluster createCluster() {
+        return new VirtualCluster(real.getNodes().get(0).port());
+    }
+
+    /** Returns a description of the failure, or an empty string. */
+    private static String runSeed(long seed) throws InterruptedException {
+        Random random = new Random(seed);
+        List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+        Collections.shuffle(faults, random);
+        List<Fault> history = new ArrayList<>();
+        try (VirtualCluster cluster = createCluster();
+                ClientWorkload workload = new ClientWorkload(real, cluster)) {
+            workload.waitForProgress();
+            for (Fault fault : faults) {
+                history.add(fault);
+                injectFault(fault, cluster, workload, new Random(random.nextLong()));
+                long startNanos = System.nanoTime();
+                workload.waitForProgress();
+                System.out.printf(
+                        "seed %d recovered from %s in %d ms%n",
+                        seed, fault, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                cluster.silentId = VirtualCluster.NO_BROKER;
+                cluster.staleViews.clear();
+                cluster.rotateLeaders();
+                if (random.nextBoolean()) {
+                    workload.waitForProgress();
+                }
+            }
+            workload.verifyResults();
+            return "";
+        } catch (RuntimeException | AssertionError e) {
+            return "seed " + seed + " after " + history + ": " + e;
+        }
+    }
+
+    /** Returns once a client can make progress. A dead or deposed broker stays as it is. */
+    private static void injectFault(Fault fault, VirtualCluster cluster, ClientWorkload workload, Random random)
+            throws InterruptedException {
+        int brokerId = random.nextInt(VirtualCluster.BROKER_COUNT);
+        long durationMs = random.nextLong(200, 2_000);
+        switch (fault) {
+            case TRANSIENT_ERROR_CODES ->
+                treatRequests(
+                        cluster,
+                        durationMs,
+                        api -> APIS.contains(api) && random.nextBoolean()
+                                ? new Treatment(
+                                        TRANSIENT_ERRORS.get(random.nextInt(TRANSIENT_ERRORS.size())),
+                                        random.nextInt(2),
+                                        false,
+                                        0)
+                                : Treatment.NONE);
+            case LOST_MESSAGES ->
+                treatRequests(
+                        cluster,
+                        durationMs,
+                        api -> random.nextInt(8) == 0
+                                ? new Treatment(Errors.NONE, random.nextInt(2), true, 0)
+                                : Treatment.NONE);
+            case THROTTLING ->
+                treatRequests(cluster, durationMs, api -> new Treatment(Errors.NONE, 1, false, random.nextInt(1_000)));
+            case FAILED_AUTHENTICATION -> {
+                cluster.refusesAuthentication = true;
+                cluster.closeConnections();
+                workload.waitForStall("authentication failed");
+                cluster.refusesAuthentication = false;
+            }
+            case UNREACHABLE_BROKER -> {
+                cluster.silentId = brokerId;
+                workload.waitForStall("brokerId=" + brokerId);
+                cluster.silentId = VirtualCluster.NO_BROKER;
+            }
+            case DEAD_BROKER -> {
+                cluster.silentId = brokerId;
+                Thread.sleep(durationMs);
+                cluster.fenceBroker(brokerId);
+            }
+            case DEPOSED_BROKER -> {
+                cluster.staleViews.put(brokerId, cluster.view);
+                cluster.fenceBroker(brokerId);
+            }
+            case SWAPPED_ADDRESSES -> {
+                List<Integer> ports = new ArrayList<>(cluster.view.ports());
+                Collections.rotate(ports, 1 + random.nextInt(2));
+                cluster.moveBrokers(ports);
+            }
+            case NEW_ADDRESSES -> cluster.moveBrokers(cluster.openPorts());
+            case OUTDATED_NAME_RESOLUTION -> {
+                cluster.resolutionShift = 1;
+                cluster.closeConnections();
+                Thread.sleep(durationMs);
+                cluster.resolutionShift = 0;
+            }
+        }
+    }
+
+    private static void treatRequests(VirtualCluster cluster, long durationMs, Function<ApiKeys, Treatment> treatments)
+            throws InterruptedException {
+        cluster.treatments = treatments;
+        Thread.sleep(durationMs);
+        cluster.treatments = api -> Treatment.NONE;
+    }
+}

@@ -1,0 +1,203 @@
+package dev.attest.faults.log;
+
+import dev.attest.faults.log.VirtualCluster.View;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.requests.SaslAuthenticateResponse;
+import org.apache.kafka.common.requests.SaslHandshakeResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection to a broker of a {@link VirtualCluster}. */
+final class VirtualConnection {
+    private final VirtualCluster cluster;
+    private final int brokerId;
+    private final Socket client;
+    private final Socket realBroker;
+
+    VirtualConnection(VirtualCluster cluster, int brokerId, Socket client, Socket realBroker) throws IOException {
+        this.cluster = cluster;
+        this.brokerId = brokerId;
+        this.client = client;
+        this.realBroker = realBroker;
+        client.setTcpNoDelay(true);
+        realBroker.setTcpNoDelay(true);
+    }
+
+    /** After a request without a response, the connection stays open and silent until the client closes it. */
+    void serveRequests() throws IOException {
+        while (true) {
+            ByteBuffer frame = readFrame(client);
+            RequestHeader header = RequestHeader.parse(frame);
+            AbstractRequest request = AbstractRequest.parseRequest(
+                            header.apiKey(), header.apiVersion(), new ByteBufferAccessor(frame))
+                    .request;
+            AbstractResponse response = cluster.silentId == brokerId ? null : handleRequest(header, request);
+            if (response == null || cluster.silentId == brokerId) {
+                client.getInputStream().transferTo(OutputStream.nullOutputStream());
+                return;
+            }
+            ResponseHeader responseHeader = header.toResponseHeader();
+            writeFrame(
+                    client,
+                    RequestUtils.serialize(
+                            responseHeader.data(),
+                            responseHeader.headerVersion(),
+                            response.data(),
+                            header.apiVersion()));
+        }
+    }
+
+    private @Nullable AbstractResponse handleRequest(RequestHeader header, AbstractRequest request) throws IOException {
+        if (header.apiKey() == ApiKeys.SASL_HANDSHAKE) {
+            return new SaslHandshakeResponse(new SaslHandshakeResponseData().setMechanisms(List.of("PLAIN")));
+        } else if (header.apiKey() == ApiKeys.SASL_AUTHENTICATE) {
+            return cluster.refusesAuthentication
+                    ? request.getErrorResponse(Errors.SASL_AUTHENTICATION_FAILED.exception())
+                    : new SaslAuthenticateResponse(new SaslAuthenticateResponseData());
+        }
+        Errors routingError = checkRoute(request, getLocalView());
+        if (routingError != Errors.NONE) {
+            return request.getErrorResponse(routingError.exception());
+        }
+        if (cluster.staleViews.containsKey(brokerId)
+                && header.apiKey() != ApiKeys.LIST_OFFSETS
+                && checkRoute(request, cluster.view) != Errors.NONE) {
+            // A deposed leader waits for followers that have left it.
+            return null;
+        }
+        VirtualCluster.Treatment treatment = cluster.treatments.apply(header.apiKey());
+        removeLeaderEpochs(request);
+        AbstractResponse response = null;
+        for (int count = 0; count < treatment.forwardCount(); count++) {
+            writeFrame(realBroker, request.serializeWithHeader(header));
+            response = AbstractResponse.parseResponse(readFrame(realBroker), header);
+            translateResponse(response, treatment);
+        }
+        if (treatment.error() != Errors.NONE && !(response instanceof FetchResponse)) {
+            return request.getErrorResponse(treatment.error().exception());
+        }
+        return treatment.losesResponse() ? null : response;
+    }
+
+    private View getLocalView() {
+        return cluster.staleViews.getOrDefault(brokerId, cluster.view);
+    }
+
+    /** The partitions of a fetch are checked one by one, in its response. */
+    private Errors checkRoute(AbstractRequest request, View view) {
+        Stream<Integer> partitions = Stream.empty();
+        if (request instanceof ProduceRequest produce) {
+            partitions = produce.data().topicData().stream()
+                    .flatMap(topic -> topic.partitionData().stream())
+                    .map(data -> data.index());
+        } else if (request instanceof ListOffsetsRequest lookup) {
+            partitions = lookup.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .map(data -> data.partitionIndex());
+        }
+        return switch (request.apiKey()) {
+            case INIT_PRODUCER_ID, ADD_PARTITIONS_TO_TXN, END_TXN, DESCRIBE_TRANSACTIONS ->
+                view.getCoordinator() == brokerId ? Errors.NONE : Errors.NOT_COORDINATOR;
+            default ->
+                partitions.allMatch(partition -> view.getLeader(partition) == brokerId)
+                        ? Errors.NONE
+                        : Errors.NOT_LEADER_OR_FOLLOWER;
+        };
+    }
+
+    /** The real broker does not know the virtual epochs. */
+    private static void removeLeaderEpochs(AbstractRequest request) {
+        if (request instanceof FetchRequest fetch) {
+            fetch.data().topics().forEach(topic -> topic.partitions().forEach(data -> data.setCurrentLeaderEpoch(-1)));
+        } else if (request instanceof ListOffsetsRequest lookup) {
+            lookup.topics().forEach(topic -> topic.partitions().forEach(data -> data.setCurrentLeaderEpoch(-1)));
+        }
+    }
+
+    private void translateResponse(AbstractResponse response, VirtualCluster.Treatment treatment) {
+        View view = getLocalView();
+        response.maybeSetThrottleTimeMs(treatment.throttleMs());
+        if (response instanceof MetadataResponse metadata) {
+            metadata.data().setControllerId(view.liveIds().get(0)).brokers().clear();
+            for (int id : view.liveIds()) {
+                metadata.data()
+                        .brokers()
+                        .add(new MetadataResponseBroker()
+                                .setNodeId(id)
+                                .setHost("127.0.0.1")
+                                .setPort(view.ports().get(id)));
+            }
+            for (var topic : metadata.data().topics()) {
+                topic.partitions()
+                        .forEach(data -> data.setLeaderId(view.getLeader(data.partitionIndex()))
+                                .setLeaderEpoch(view.leaderEpoch()));
+            }
+        } else if (response instanceof FindCoordinatorResponse found) {
+            int id = view.getCoordinator();
+            found.data()
+                    .coordinators()
+                    .forEach(data -> data.setNodeId(id).setPort(view.ports().get(id)));
+        } else if (response instanceof ListOffsetsResponse offsets && cluster.staleViews.containsKey(brokerId)) {
+            offsets.topics().forEach(topic -> topic.partitions().forEach(data -> data.setOffset(0)));
+        } else if (response instanceof FetchResponse fetch) {
+            translateFetch(fetch, view, treatment);
+        }
+    }
+
+    private void translateFetch(FetchResponse fetch, View view, VirtualCluster.Treatment treatment) {
+        if (treatment.throttleMs() > 0) {
+            fetch.data().responses().clear();
+        }
+        for (var topic : fetch.data().responses()) {
+            for (var data : topic.partitions()) {
+                Errors error = view.getLeader(data.partitionIndex()) == brokerId
+                        ? treatment.error()
+                        : Errors.NOT_LEADER_OR_FOLLOWER;
+                if (error != Errors.NONE) {
+                    data.setErrorCode(error.code()).setRecords(MemoryRecords.EMPTY);
+                } else if (cluster.view.getLeader(data.partitionIndex()) != brokerId) {
+                    data.setRecords(MemoryRecords.EMPTY);
+                }
+            }
+        }
+    }
+
+    private static ByteBuffer readFrame(Socket socket) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        byte[] payload = new byte[input.readInt()];
+        input.readFully(payload);
+        return ByteBuffer.wrap(payload);
+    }
+
+    private static void writeFrame(Socket socket, ByteBuffer payload) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES + payload.remaining())
+                        .putInt(payload.remaining())
+                        .put(payload)
+                        .array());
+    }
+}
