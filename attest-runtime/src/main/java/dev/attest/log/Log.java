@@ -19,6 +19,10 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value);
 
+    /** Like {@link #append}, for a record with {@code timestampMs}. */
+    CompletableFuture<AppendResult> appendRecord(
+            TopicPartition partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value);
+
     /** Opens a {@code read_committed} reader with its own connections. */
     LogReader openReader(LogReader.Purpose purpose);
 
@@ -44,6 +48,12 @@ public interface Log extends AutoCloseable {
 
     /** Describes those of {@code topics} that exist. */
     CompletableFuture<LogDescription> describeTopics(List<String> topics);
+
+    /**
+     * Returns whether {@code topic} has more than {@code partitionCount} partitions. Unlike {@link #describeTopics}, it
+     * sees every partition that a producer could know of when the call began.
+     */
+    CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount);
 
     /** Returns a message for each broker or topic setting that would break a promise, naming the setting. */
     CompletableFuture<List<String>> findUnsafeSettings();

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.AppendResult;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.RequestLoop;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Appends to one topic outside transactions. A request is never repeated, so a record is in the log at most once. Each
  * topic has its own connections, because a broker answers the requests of one connection in order.
  */
-final class Appender implements RequestType<Appender.Append, Long> {
+final class Appender implements RequestType<Appender.Append, AppendResult> {
     static final long TIMEOUT_MS = 10_000;
 
     private static final int MAX_REQUEST_BYTES = 64 << 10;
@@ -51,13 +52,18 @@ final class Appender implements RequestType<Appender.Append, Long> {
     }
 
     CompletableFuture<Long> append(int partition, byte @Nullable [] key, byte @Nullable [] value) {
+        return append(partition, System.currentTimeMillis(), key, value).thenApply(AppendResult::offset);
+    }
+
+    CompletableFuture<AppendResult> append(
+            int partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
         return loop.call(
                 new Route.Leader(new TopicPartition(topic, partition)),
                 policy,
                 this,
                 new Append(
                         partition,
-                        new SimpleRecord(System.currentTimeMillis(), key, value),
+                        new SimpleRecord(timestampMs, key, value),
                         DefaultRecord.MAX_RECORD_OVERHEAD
                                 + PackedRecords.getLength(key)
                                 + PackedRecords.getLength(value)));
@@ -97,7 +103,7 @@ final class Appender implements RequestType<Appender.Append, Long> {
     }
 
     @Override
-    public Function<Append, Long> readResponse(List<Append> appends, AbstractResponse response) {
+    public Function<Append, AppendResult> readResponse(List<Append> appends, AbstractResponse response) {
         Map<Integer, PartitionProduceResponse> results = new HashMap<>();
         ((ProduceResponse) response)
                 .data()
@@ -112,7 +118,8 @@ final class Appender implements RequestType<Appender.Append, Long> {
             if (result.errorCode() != Errors.NONE.code()) {
                 throw Errors.forCode(result.errorCode()).exception(result.errorMessage());
             }
-            return result.baseOffset() + Objects.requireNonNull(offsetDeltas.get(append));
+            return new AppendResult(
+                    result.baseOffset() + Objects.requireNonNull(offsetDeltas.get(append)), result.logAppendTimeMs());
         };
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.log.kafka;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
+import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -43,6 +44,7 @@ public final class KafkaLog implements Log {
     /** For requests that wait for replicas, so that they do not delay the lookups. */
     private static final int BACKGROUND_CONNECTION = 2;
 
+    private static final int CONTROLLER_CONNECTION = 3;
     private static final long CLOSE_TIMEOUT_MS = 500;
 
     private final Topics topics;
@@ -50,6 +52,7 @@ public final class KafkaLog implements Log {
     private final RequestLoop requests;
     private final CoordinatorPool coordinators;
     private final ClusterInspector inspector;
+    private final PartitionCountCheck partitionCounts;
     private final OffsetPublisher offsetPublisher;
     private final Map<String, Appender> appenders = new HashMap<>();
     private @Nullable RequestLoop appendLoop;
@@ -74,6 +77,7 @@ public final class KafkaLog implements Log {
         Futures.createThread("request", requests).start();
         coordinators = new CoordinatorPool(requests, settings.getTransactionTimeoutMs());
         inspector = new ClusterInspector(requests);
+        partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION);
         offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
     }
@@ -116,6 +120,21 @@ public final class KafkaLog implements Log {
         return Futures.translateFailure(
                 "append to " + partition,
                 () -> getAppender(partition.topic()).append(partition.partition(), key, value));
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> appendRecord(
+            TopicPartition partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
+        return Futures.translateFailure(
+                "append to " + partition,
+                () -> getAppender(partition.topic()).append(partition.partition(), timestampMs, key, value));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount) {
+        return Futures.translateFailure(
+                "count the partitions of topic " + topic,
+                () -> partitionCounts.hasMorePartitions(topic, partitionCount));
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -44,11 +45,13 @@ public final class SimulatedCluster {
     private Listener listener = (sessionId, records) -> {};
     private List<String> unsafeSettings = List.of();
     private IntUnaryOperator leaderOf = partition -> partition % BROKER_COUNT;
+    private IntToLongFunction brokerClocks;
     private long transactionTimeoutMs = 10_000;
     private long maxMarkerDelayMs = 5;
 
     public SimulatedCluster(Scheduler scheduler) {
         this.scheduler = scheduler;
+        brokerClocks = broker -> scheduler.getEpochMs();
         this.clusterId = Long.toHexString(scheduler.getRandom().nextLong());
     }
 
@@ -136,7 +139,7 @@ public final class SimulatedCluster {
         this.listener = listener;
     }
 
-    /** Sets the broker that leads each partition number of every topic. It affects only the descriptions. */
+    /** Sets the broker that leads each partition number of every topic. It affects only descriptions and append times. */
     public void setLeaders(IntUnaryOperator leaderOf) {
         this.leaderOf = leaderOf;
     }
@@ -154,6 +157,19 @@ public final class SimulatedCluster {
     /** Sets the longest time from a transaction's decision to its marker on an available partition. */
     public void setMaxMarkerDelayMs(long maxMarkerDelayMs) {
         this.maxMarkerDelayMs = maxMarkerDelayMs;
+    }
+
+    /** Sets the wall-clock time, in milliseconds, by broker ID. */
+    public void setBrokerClocks(IntToLongFunction brokerClocks) {
+        this.brokerClocks = brokerClocks;
+    }
+
+    long getLeaderTimeMs(TopicPartition partition) {
+        return brokerClocks.applyAsLong(leaderOf.applyAsInt(partition.partition()));
+    }
+
+    int getPartitionCount(String topic) {
+        return getTopic(topic).partitions().size();
     }
 
     Scheduler getScheduler() {

@@ -1,10 +1,12 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.ProducerRecords;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import java.util.ArrayList;
@@ -65,8 +67,29 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value) {
-        Append append = new Append(
-                new ProducerRecord<>(partition.topic(), partition.partition(), key, value), new CompletableFuture<>());
+        return enqueueAppend(partition, new ProducerRecord<>(partition.topic(), partition.partition(), key, value));
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> appendRecord(
+            TopicPartition partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
+        return enqueueAppend(
+                        partition,
+                        ProducerRecords.createRecord(
+                                partition.topic(), partition.partition(), timestampMs, key, value, List.of()))
+                .thenApply(offset -> new AppendResult(offset, cluster.getLeaderTimeMs(partition)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "controller"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.getPartitionCount(topic) > partitionCount);
+    }
+
+    private CompletableFuture<Long> enqueueAppend(TopicPartition partition, ProducerRecord<byte[], byte[]> record) {
+        Append append = new Append(record, new CompletableFuture<>());
         List<Append> queue = queuedAppends.get(partition);
         if (queue == null) {
             sendBatch(partition, List.of(append));

@@ -1,0 +1,97 @@
+package dev.attest.log.kafka;
+
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+import org.apache.kafka.common.requests.CreatePartitionsResponse;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/**
+ * Finds partitions that were added to a topic. One broker's metadata can be older than a producer's, so this asks the
+ * controller, or else every broker: a producer has learned of a partition from one of them.
+ */
+final class PartitionCountCheck {
+    private static final long TIMEOUT_MS = 1_000;
+
+    private final RequestLoop loop;
+    private final RequestLoop.Policy policy;
+
+    /** Cleared when the ACL Alter on a topic is missing, which the brokers would log for each request. */
+    private volatile boolean mayAskController = true;
+
+    PartitionCountCheck(RequestLoop loop, int connectionIndex) {
+        this.loop = loop;
+        policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ true);
+    }
+
+    CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount) {
+        return mayAskController
+                ? askController(topic, partitionCount)
+                        .exceptionallyCompose(error -> askAllBrokers(topic, partitionCount))
+                : askAllBrokers(topic, partitionCount);
+    }
+
+    /** Validates the addition of one partition, which changes nothing. Brokers forward no read to the controller. */
+    private CompletableFuture<Boolean> askController(String topic, int partitionCount) {
+        var request = new CreatePartitionsRequestData().setValidateOnly(true).setTimeoutMs((int) TIMEOUT_MS);
+        request.topics()
+                .add(new CreatePartitionsRequestData.CreatePartitionsTopic()
+                        .setName(topic)
+                        .setCount(partitionCount + 1)
+                        .setAssignments(null));
+        return loop.call(Route.ANY_BROKER, policy, new CreatePartitionsRequest.Builder(request), response -> {
+            Errors error = Errors.forCode(((CreatePartitionsResponse) response)
+                    .data()
+                    .results()
+                    .get(0)
+                    .errorCode());
+            if (error == Errors.INVALID_PARTITIONS) {
+                return true;
+            }
+            if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+                mayAskController = false;
+            }
+            error.maybeThrow();
+            return false;
+        });
+    }
+
+    private CompletableFuture<Boolean> askAllBrokers(String topic, int partitionCount) {
+        var request = new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false);
+        return loop.call(Route.ANY_BROKER, policy, request, MetadataResponse.class::cast)
+                .thenCompose(metadata -> metadata.brokers().stream()
+                        .map(broker -> askBroker(broker, topic, partitionCount))
+                        .reduce((first, second) -> first.thenCombine(second, Boolean::logicalOr))
+                        .orElseThrow());
+    }
+
+    /** Describes the last known partition and the one after it, so the response is small for any topic. */
+    private CompletableFuture<Boolean> askBroker(Node broker, String topic, int partitionCount) {
+        var request = new DescribeTopicPartitionsRequestData()
+                .setTopics(List.of(new DescribeTopicPartitionsRequestData.TopicRequest().setName(topic)))
+                .setResponsePartitionLimit(2)
+                .setCursor(new DescribeTopicPartitionsRequestData.Cursor()
+                        .setTopicName(topic)
+                        .setPartitionIndex(partitionCount - 1));
+        return loop.call(
+                connections -> broker, policy, new DescribeTopicPartitionsRequest.Builder(request), response -> {
+                    response.errorCounts().keySet().forEach(Errors::maybeThrow);
+                    return ((DescribeTopicPartitionsResponse) response)
+                                    .data()
+                                    .topics()
+                                    .find(topic)
+                                    .partitions()
+                                    .size()
+                            > 1;
+                });
+    }
+}
