@@ -1,5 +1,6 @@
 package dev.attest.bench.peer;
 
+import dev.attest.check.PartitioningModel;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,29 +11,42 @@ public final class PaymentRules {
     // A total's key has at least 4 bytes, so this key cannot collide with one.
     private static final byte[] STREAM_TIME_KEY = {0};
 
+    /** The merchants that the partitioner was learned from, each after its length minus 1. */
+    private static final byte[] FIRST_MERCHANTS_KEY = {1};
+
     private final PaymentParser payment = new PaymentParser();
     private final ResultWriter writer = new ResultWriter();
     private final PaymentState state;
     private final int partition;
     private final long windowSeconds;
+    private final PartitioningModel partitioning;
     private long streamTimeSeconds;
+    private long stampSeconds;
 
-    public PaymentRules(PaymentState state, int partition, long windowSeconds) {
+    public PaymentRules(PaymentState state, int partition, long windowSeconds, PartitioningModel partitioning) {
+        this.partitioning = partitioning;
         this.state = state;
         this.partition = partition;
         this.windowSeconds = windowSeconds;
         byte[] storedTime = state.getTotal(STREAM_TIME_KEY);
         streamTimeSeconds = storedTime == null ? 0 : ByteBuffer.wrap(storedTime).getLong();
+        for (ByteBuffer merchants = ByteBuffer.wrap(getFirstMerchants()); merchants.hasRemaining(); ) {
+            byte[] merchant = new byte[Byte.toUnsignedInt(merchants.get()) + 1];
+            merchants.get(merchant);
+            partitioning.addMerchant(merchant);
+        }
     }
 
     /** Advances stream time to {@code timestampMs}, unless that is more than 1 hour after {@code clockMs}. */
     public void advanceStreamTime(long timestampMs, long clockMs) {
         long seconds = timestampMs / 1000;
-        if (seconds > streamTimeSeconds && timestampMs <= clockMs + MAX_CLOCK_SKEW_MS) {
+        boolean isValid = timestampMs >= 0 && timestampMs <= clockMs + MAX_CLOCK_SKEW_MS;
+        if (seconds > streamTimeSeconds && isValid) {
             streamTimeSeconds = seconds;
             state.putTotal(
                     STREAM_TIME_KEY, ByteBuffer.allocate(8).putLong(seconds).array());
         }
+        stampSeconds = isValid ? streamTimeSeconds : Math.max(streamTimeSeconds, clockMs / 1000);
     }
 
     /** Applies the input record at {@code offset} to the state and returns its result as JSON. */
@@ -50,6 +64,16 @@ public final class PaymentRules {
     private byte[] applyPayment(byte[] merchant, long offset) {
         byte[] totalKey = StateKeys.encodeTotalKey(merchant, payment.currency);
         byte[] stored = state.getTotal(totalKey);
+        if (stored == null && partitioning.isMisrouted(merchant)) {
+            if (partitioning.isLearned()) {
+                throw new IllegalStateException("the record at offset " + offset + " of partition " + partition
+                        + " is misrouted; set payments.partitioner");
+            }
+            return writer.writeRejection(
+                    partition,
+                    offset,
+                    "the merchant is misrouted; expected partition " + partitioning.getExpectedPartition(merchant));
+        }
         long total = stored == null ? 0 : ByteBuffer.wrap(stored).getLong(0);
         long count = stored == null ? 0 : ByteBuffer.wrap(stored).getLong(8);
         byte[] seenKey = StateKeys.encodeSeenKey(merchant, payment.paymentId);
@@ -62,8 +86,22 @@ public final class PaymentRules {
             return writer.writeRejection(partition, offset, "total_minor would overflow 64 bits");
         }
         count++;
-        state.putStamp(seenKey, streamTimeSeconds);
+        state.putStamp(seenKey, stampSeconds, streamTimeSeconds);
+        if (stored == null && partitioning.addMerchant(merchant)) {
+            byte[] earlier = getFirstMerchants();
+            state.putTotal(
+                    FIRST_MERCHANTS_KEY,
+                    ByteBuffer.allocate(earlier.length + 1 + merchant.length)
+                            .put(earlier)
+                            .put((byte) (merchant.length - 1))
+                            .put(merchant)
+                            .array());
+        }
         state.putTotal(totalKey, encodeTotal(total, count));
         return writer.writePayment(partition, offset, false, payment, total, count);
+    }
+
+    private byte[] getFirstMerchants() {
+        return Objects.requireNonNullElse(state.getTotal(FIRST_MERCHANTS_KEY), new byte[0]);
     }
 }

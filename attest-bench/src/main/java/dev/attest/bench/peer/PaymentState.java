@@ -12,5 +12,5 @@ public interface PaymentState {
     /** Returns the stamp of {@code key}, or {@link Long#MIN_VALUE} if it is absent. It may be outside the window. */
     long getStamp(byte[] key);
 
-    void putStamp(byte[] key, long nowSeconds);
+    void putStamp(byte[] key, long stampSeconds, long nowSeconds);
 }

@@ -10,9 +10,7 @@ record FlinkSystem(String name, List<String> properties) implements SystemUnderT
     public List<String> createCommand(WorkerSpec spec) {
         List<String> command =
                 PeerCommand.createCommand("attest-bench-flink", "dev.attest.bench.peer.flink.FlinkPayments", spec);
-        command.addAll(List.of(
-                "parallelism.default=" + spec.threadCount(),
-                "payments.partitions=" + spec.job().partitionCount()));
+        command.add("parallelism.default=" + spec.threadCount());
         if (spec.traffic() == WorkerSpec.Traffic.BACKLOG) {
             // Each checkpoint flushes the memtables, so a backlog drains faster with fewer checkpoints.
             command.add("execution.checkpointing.interval=2s");

@@ -43,6 +43,7 @@ final class PeerCommand {
                 "state.dir=" + spec.stateDirectory(),
                 "payments.input=" + spec.job().inputTopic(),
                 "payments.output=" + spec.job().getOutputTopic(),
+                "payments.partitions=" + spec.job().partitionCount(),
                 "payments.window.seconds=" + Job.WINDOW.toSeconds()));
         return command;
     }

@@ -1,5 +1,6 @@
 package dev.attest.harness.check;
 
+import dev.attest.check.PartitioningModel;
 import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ public final class CheckSettings {
     Function<String, @Nullable OpeningTotal> openingTotals = merchantId -> null;
     Map<Integer, Long> firstOffsets = Map.of();
     int readerCount = 1;
+    String partitioner = PartitioningModel.LEARNED;
 
     public CheckSettings(String bootstrapServers, String inputTopic, String outputTopic) {
         clientProperties.put("bootstrap.servers", bootstrapServers);
@@ -29,6 +31,12 @@ public final class CheckSettings {
 
     public CheckSettings setWindow(Duration window) {
         this.window = window;
+        return this;
+    }
+
+    /** Sets the workers' {@code --partitioner}. */
+    public CheckSettings setPartitioner(String partitioner) {
+        this.partitioner = partitioner;
         return this;
     }
 

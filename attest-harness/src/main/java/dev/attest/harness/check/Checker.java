@@ -1,5 +1,6 @@
 package dev.attest.harness.check;
 
+import dev.attest.check.PartitioningModel;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.FailoverSettings;
 import java.time.Duration;
@@ -12,6 +13,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -27,6 +31,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class Checker implements AutoCloseable {
     private static final int MAX_PENDING_RECORDS = 500_000;
+    private static final int SAMPLE_INTERVAL_MS = 100;
     private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
     private final CheckSettings settings;
@@ -39,7 +44,7 @@ public final class Checker implements AutoCloseable {
         admin = Admin.create(FailoverSettings.addDefaults(settings.clientProperties));
     }
 
-    /** Starts reading in the background. Both topics must exist with equal partition counts. */
+    /** Starts reading in the background. Both topics must have equal partition counts, apart from empty output partitions. */
     public static Checker start(CheckSettings settings) {
         Checker checker = new Checker(settings);
         try {
@@ -102,7 +107,35 @@ public final class Checker implements AutoCloseable {
         return offsets;
     }
 
-    /** Records the wait of every result compared from now on. Call {@link #checkAllInputs} first to pass the history. */
+    /**
+     * Like {@link #checkAllInputs}, before {@link #startRecordingWaits}. Inputs that arrive meanwhile can be read much later,
+     * behind the history or the limit on pending records, so this notes when the input's end offsets pass them.
+     */
+    public CheckReport checkHistory(Duration idleTimeout) {
+        ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+        try {
+            var unused =
+                    sampler.scheduleWithFixedDelay(this::sampleInputEnds, 0, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            return checkAllInputs(idleTimeout);
+        } finally {
+            sampler.shutdownNow();
+        }
+    }
+
+    private void sampleInputEnds() {
+        Map<TopicPartition, OffsetSpec> request = createOffsetRequest(settings.inputTopic, OffsetSpec.latest());
+        var ends = admin.listOffsets(
+                request, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(10 * SAMPLE_INTERVAL_MS));
+        // A partition without a leader must not delay the samples of the others.
+        request.keySet().forEach(partition -> {
+            var unused = ends.partitionResult(partition)
+                    .toCompletionStage()
+                    .thenAccept(end -> getPartition(partition.partition())
+                            .addVisibleEnd(end.offset(), System.currentTimeMillis()));
+        });
+    }
+
+    /** Records the wait of every result compared from now on. Call {@link #checkHistory} first. */
     public WaitRecorder startRecordingWaits(WaitRecorder.Origin origin) {
         WaitRecorder recorder = new WaitRecorder(origin);
         partitions.values().forEach(partition -> partition.setWaitRecorder(recorder));
@@ -140,17 +173,30 @@ public final class Checker implements AutoCloseable {
     private void createPartitionCheckers() {
         int inputCount = ClusterAdmin.getPartitionCount(admin, settings.inputTopic);
         int outputCount = ClusterAdmin.getPartitionCount(admin, settings.outputTopic);
-        if (inputCount != outputCount) {
+        if (outputCount < inputCount || hasResultsIn(inputCount, outputCount)) {
             throw new IllegalArgumentException("the check needs equal partition counts, but " + settings.inputTopic
                     + " has " + inputCount + " and " + settings.outputTopic + " has " + outputCount);
         }
         IntStream.range(0, inputCount).filter(settings.partitionFilter).forEach(index -> {
-            PaymentModel model = new PaymentModel(settings.window, settings.isPreloaded, settings.openingTotals);
+            PaymentModel model = new PaymentModel(
+                    settings.window,
+                    new PartitioningModel(settings.partitioner, index, inputCount),
+                    settings.isPreloaded,
+                    settings.openingTotals);
             partitions.put(index, new PartitionChecker(index, model, settings.firstOffsets.getOrDefault(index, 0L)));
         });
         if (partitions.isEmpty()) {
             throw new IllegalArgumentException("none of the " + inputCount + " partitions is selected");
         }
+    }
+
+    /** Partitions that were added to the output stay empty. */
+    private boolean hasResultsIn(int fromPartition, int toPartition) {
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        IntStream.range(fromPartition, toPartition)
+                .forEach(index -> request.put(new TopicPartition(settings.outputTopic, index), OffsetSpec.latest()));
+        return ClusterAdmin.getResult(admin.listOffsets(request).all()).values().stream()
+                .anyMatch(end -> end.offset() > 0);
     }
 
     private void startReaders() {
@@ -187,9 +233,14 @@ public final class Checker implements AutoCloseable {
         }
     }
 
-    private Map<Integer, Long> listOffsets(String topic, OffsetSpec offset, IsolationLevel isolation) {
+    private Map<TopicPartition, OffsetSpec> createOffsetRequest(String topic, OffsetSpec offset) {
         Map<TopicPartition, OffsetSpec> request = new HashMap<>();
         partitions.keySet().forEach(index -> request.put(new TopicPartition(topic, index), offset));
+        return request;
+    }
+
+    private Map<Integer, Long> listOffsets(String topic, OffsetSpec offset, IsolationLevel isolation) {
+        Map<TopicPartition, OffsetSpec> request = createOffsetRequest(topic, offset);
         Map<Integer, Long> offsets = new HashMap<>();
         ClusterAdmin.getResult(admin.listOffsets(request, new ListOffsetsOptions(isolation))
                         .all())

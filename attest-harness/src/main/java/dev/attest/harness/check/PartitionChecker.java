@@ -26,11 +26,15 @@ public final class PartitionChecker {
         }
     }
 
+    /** The inputs below {@code offset} were visible at {@code timeMs}. */
+    private record VisibleEnd(long offset, long timeMs) {}
+
     private final int partition;
     private final PaymentModel model;
     private final long firstOffset;
     private final Deque<Entry> expected = new ArrayDeque<>();
     private final Deque<Entry> actual = new ArrayDeque<>();
+    private final Deque<VisibleEnd> visibleEnds = new ArrayDeque<>();
     private final List<Violation> violations = new ArrayList<>();
     private long violationCount;
     private long acceptedCount;
@@ -136,6 +140,14 @@ public final class PartitionChecker {
         return actual.size() > maxPendingCount;
     }
 
+    /** Notes that the inputs below {@code endOffset} were visible at {@code timeMs}, whenever they are read. */
+    synchronized void addVisibleEnd(long endOffset, long timeMs) {
+        if (endOffset
+                > (visibleEnds.isEmpty() ? inputPosition : visibleEnds.getLast().offset())) {
+            visibleEnds.add(new VisibleEnd(endOffset, timeMs));
+        }
+    }
+
     synchronized void setWaitRecorder(WaitRecorder recorder) {
         waits = recorder;
     }
@@ -162,8 +174,15 @@ public final class PartitionChecker {
     }
 
     private void compareEntries(Entry required, Entry found) {
+        while (!visibleEnds.isEmpty()
+                && visibleEnds.getFirst().offset() <= required.result().offset()) {
+            visibleEnds.removeFirst();
+        }
         if (waits != null) {
-            waits.recordWait(partition, required.readMs(), required.timestampMs(), found.readMs());
+            long visibleMs = visibleEnds.isEmpty()
+                    ? required.readMs()
+                    : Math.min(required.readMs(), visibleEnds.getFirst().timeMs());
+            waits.recordWait(partition, visibleMs, required.timestampMs(), found.readMs());
         }
         if (!required.result().equals(found.result())
                 || !Arrays.equals(required.key(), found.key())

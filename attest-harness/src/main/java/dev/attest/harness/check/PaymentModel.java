@@ -1,5 +1,6 @@
 package dev.attest.harness.check;
 
+import dev.attest.check.PartitioningModel;
 import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The payments contract for one partition, in memory. Shares no code with the processor. */
 public final class PaymentModel {
+    /** The status of an input for which every result is wrong. */
+    static final String HALT = "no result, because the record is misrouted (see --partitioner)";
+
     private static final long MAX_CLOCK_LEAD_MS = Duration.ofHours(1).toMillis();
 
     private final long windowSeconds;
+    private final PartitioningModel partitioning;
     private final BiPredicate<String, String> isPreloaded;
     private final Function<String, @Nullable OpeningTotal> openingTotals;
     /** From (merchant, payment ID) to the stamp in seconds plus 1. */
@@ -31,16 +36,19 @@ public final class PaymentModel {
      */
     public PaymentModel(
             Duration window,
+            PartitioningModel partitioning,
             BiPredicate<String, String> isPreloaded,
             Function<String, @Nullable OpeningTotal> openingTotals) {
         this.windowSeconds = window.toSeconds();
+        this.partitioning = partitioning;
         this.isPreloaded = isPreloaded;
         this.openingTotals = openingTotals;
     }
 
-    /** Applies the partition's next committed input and returns the result that the contract requires. */
+    /** Applies the partition's next committed input and returns the result that the contract requires. {@code nowMs} stands for the brokers' clock. */
     public Result apply(ConsumerRecord<byte[], byte[]> input, long nowMs) {
-        if (input.timestamp() <= nowMs + MAX_CLOCK_LEAD_MS) {
+        boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() <= nowMs + MAX_CLOCK_LEAD_MS;
+        if (isTimestampValid) {
             streamTimeMs = Math.max(streamTimeMs, input.timestamp());
         }
         Payment payment = Payment.parse(input.key(), input.value());
@@ -49,6 +57,12 @@ public final class PaymentModel {
         }
         int totalIndex = (int) totalIndexes.select(payment.merchantId(), payment.currency());
         totalIndex = totalIndex == 0 ? loadOpeningTotal(payment) : totalIndex;
+        boolean hasTotal = totalIndex != 0;
+        if (!hasTotal && partitioning.isMisrouted(input.key())) {
+            return partitioning.isLearned()
+                    ? new Result(HALT, "", "", 0, 0, input.partition(), input.offset())
+                    : Result.createRejection(input.partition(), input.offset());
+        }
         long newStamp = streamTimeMs / 1000 + 1;
         long oldStamp = stamps.select(payment.merchantId(), payment.paymentId());
         boolean isDuplicate = (oldStamp != 0 && newStamp - oldStamp <= windowSeconds)
@@ -63,7 +77,10 @@ public final class PaymentModel {
             totalIndex = totalIndex == 0 ? allocateTotal() : totalIndex;
             totals[totalIndex] = total;
             totals[totalIndex + 1]++;
-            stamps.setSelected(newStamp);
+            stamps.setSelected(isTimestampValid ? newStamp : Math.max(newStamp, nowMs / 1000 + 1));
+            if (!hasTotal) {
+                partitioning.addMerchant(input.key());
+            }
         }
         return new Result(
                 isDuplicate ? Result.DUPLICATE : Result.ACCEPTED,

@@ -4,6 +4,7 @@ import static dev.attest.harness.check.Records.createRecord;
 import static dev.attest.harness.check.Records.formatPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.check.PartitioningModel;
 import dev.attest.harness.check.Violation.Kind;
 import java.time.Duration;
 import java.util.List;
@@ -26,8 +27,11 @@ class PartitionCheckerTest {
     private static final String THIRD = formatResult("duplicate", "a", 15, 2, 2);
     private static final String LAST = "{\"status\":\"rejected\",\"reason\":\"empty\",\"partition\":0,\"offset\":4}";
 
-    private final PartitionChecker checker =
-            new PartitionChecker(0, new PaymentModel(Duration.ofDays(7), (merchant, id) -> false, merchant -> null), 0);
+    private final PartitionChecker checker = new PartitionChecker(
+            0,
+            new PaymentModel(
+                    Duration.ofDays(7), new PartitioningModel("any", 0, 1), (merchant, id) -> false, merchant -> null),
+            0);
 
     @Test
     void acceptsCorrectResults() {
@@ -89,6 +93,19 @@ class PartitionCheckerTest {
                 .containsExactly(
                         new WaitRecorder.Summary(1000, 1, 1050, 1050, 1050),
                         new WaitRecorder.Summary(2000, 1, 50, 50, 50));
+    }
+
+    @Test
+    void measuresTheWaitOfAnInputThatWasReadLateFromItsArrival() {
+        checker.addVisibleEnd(1, 1_000);
+        checker.addVisibleEnd(2, 9_000);
+        WaitRecorder waits = new WaitRecorder(WaitRecorder.Origin.INPUT_VISIBLE);
+        checker.setWaitRecorder(waits);
+        checker.addInputs(INPUTS.subList(0, 2), 2, 39_000);
+        checker.addResults(List.of(createRecord(0, 5, "m", FIRST), createRecord(1, 5, "m", SECOND)), 2, 57_000);
+        assertThat(waits.getSeries(1000))
+                .extracting(WaitRecorder.Summary::maxMs)
+                .containsExactly(56_000L, 48_000L);
     }
 
     /** Adds the results before the inputs, as happens when the output reader is ahead. */

@@ -4,6 +4,7 @@ import static dev.attest.harness.check.Records.createRecord;
 import static dev.attest.harness.check.Records.formatPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.check.PartitioningModel;
 import dev.attest.harness.load.IdStyle;
 import dev.attest.harness.load.OpeningTotal;
 import dev.attest.harness.load.PaymentSource;
@@ -11,12 +12,22 @@ import dev.attest.harness.load.Workload;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PaymentModelTest {
     private final PaymentModel model = new PaymentModel(
             Duration.ofSeconds(10),
+            new PartitioningModel("any", 0, 1),
             (merchant, id) -> id.equals("imported"),
             merchant -> new OpeningTotal(merchant, "CHF", 70, 2));
 
@@ -33,6 +44,44 @@ class PaymentModelTest {
         applyPayment(0, "late", 1);
         applyPayment(3_600_001, "future", 1);
         assertThat(applyPayment(60_000, "late", 1)).isEqualTo("duplicate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 1_900_000_000_000L})
+    void stampsWithTheClockIfTheTimestampIsInvalid(long invalidTimestampMs) {
+        long nowMs = 1_800_000_000_000L;
+        assertThat(Stream.of(invalidTimestampMs, nowMs + 10_000, nowMs + 11_000)
+                        .map(timestampMs -> model.apply(
+                                        createRecord(0, timestampMs, "m", formatPayment("a", 1, "EUR")), nowMs)
+                                .status()))
+                .containsExactly("accepted", "duplicate", "accepted");
+    }
+
+    @Test
+    void judgesAMisroutedMerchantByThePartitionerSetting() {
+        assertThat(applyMisroutedPayment("learned", 19)).isEqualTo("accepted");
+        assertThat(applyMisroutedPayment("learned", 20)).isEqualTo(PaymentModel.HALT);
+        assertThat(applyMisroutedPayment("murmur2", 0)).isEqualTo("rejected");
+        assertThat(applyMisroutedPayment("any", 20)).isEqualTo("accepted");
+    }
+
+    private static String applyMisroutedPayment(String partitioner, int earlierMerchantCount) {
+        PaymentModel model = new PaymentModel(
+                Duration.ofSeconds(10),
+                new PartitioningModel(partitioner, 0, 4),
+                (merchant, id) -> false,
+                merchant -> null);
+        Map<Boolean, List<String>> byOwnership = IntStream.range(0, 200)
+                .mapToObj(index -> "m" + index)
+                .collect(Collectors.partitioningBy(merchant ->
+                        Utils.toPositive(Utils.murmur2(merchant.getBytes(StandardCharsets.UTF_8))) % 4 == 0));
+        Function<String, String> apply =
+                merchant -> model.apply(createRecord(0, 0, merchant, formatPayment("a", 1, "EUR")), 0)
+                        .status();
+        assertThat(byOwnership.get(true).subList(0, earlierMerchantCount).stream()
+                        .map(apply))
+                .allMatch("accepted"::equals);
+        return apply.apply(byOwnership.get(false).get(0));
     }
 
     @Test

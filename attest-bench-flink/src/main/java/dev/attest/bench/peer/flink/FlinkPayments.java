@@ -1,5 +1,6 @@
 package dev.attest.bench.peer.flink;
 
+import dev.attest.check.PartitioningModel;
 import dev.attest.bench.peer.PeerArguments;
 import java.nio.file.Path;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 /**
  * Runs the payments job in one JVM, with the RocksDB backend and the exactly-once Kafka sink. It resumes from the
  * newest checkpoint. Each argument is {@code name=value}: a Flink option, {@code bootstrap.servers}, {@code state.dir},
- * or {@code payments.} followed by {@code input}, {@code output}, {@code partitions} or {@code window.seconds}.
+ * or {@code payments.} followed by {@code input}, {@code output}, {@code partitions}, {@code partitioner} or {@code window.seconds}.
  */
 public final class FlinkPayments {
     private FlinkPayments() {}
@@ -40,7 +41,7 @@ public final class FlinkPayments {
                 .fromSource(createSource(properties, schema), WatermarkStrategy.noWatermarks(), "input")
                 .uid("input");
         keyByPartition(input, partitionCount)
-                .map(new PaymentFunction(Long.parseLong(properties.getProperty("payments.window.seconds"))))
+                .map(new PaymentFunction(Long.parseLong(properties.getProperty("payments.window.seconds")), properties.getProperty("payments.partitioner", PartitioningModel.LEARNED), partitionCount))
                 .uid("payments")
                 .sinkTo(createSink(properties, schema))
                 .uid("output");

@@ -36,8 +36,8 @@ final class FlinkState implements PaymentState {
     }
 
     @Override
-    public void putStamp(byte[] key, long nowSeconds) {
-        writeEntry(seen, key, (int) nowSeconds);
+    public void putStamp(byte[] key, long stampSeconds, long nowSeconds) {
+        writeEntry(seen, key, (int) stampSeconds);
     }
 
     private static <V> @Nullable V readEntry(MapState<byte[], V> map, byte[] key) {

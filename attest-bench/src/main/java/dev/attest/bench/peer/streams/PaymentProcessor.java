@@ -1,6 +1,7 @@
 package dev.attest.bench.peer.streams;
 
 import dev.attest.bench.peer.PaymentRules;
+import dev.attest.check.PartitioningModel;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
@@ -8,11 +9,15 @@ import org.apache.kafka.streams.processor.api.Record;
 /** Runs {@link PaymentRules} on the stores of one task. */
 final class PaymentProcessor extends ContextualProcessor<byte[], byte[], byte[], byte[]> {
     private final long windowSeconds;
+    private final String partitioner;
+    private final int partitionCount;
 
     @SuppressWarnings("NullAway.Init") // Kafka Streams calls init() before process().
     private PaymentRules rules;
 
-    PaymentProcessor(long windowSeconds) {
+    PaymentProcessor(long windowSeconds, String partitioner, int partitionCount) {
+        this.partitioner = partitioner;
+        this.partitionCount = partitionCount;
         this.windowSeconds = windowSeconds;
     }
 
@@ -23,7 +28,9 @@ final class PaymentProcessor extends ContextualProcessor<byte[], byte[], byte[],
                 context.getStateStore(StreamsState.TOTALS_STORE),
                 context.getStateStore(StreamsState.SEEN_STORE),
                 windowSeconds);
-        rules = new PaymentRules(state, context.taskId().partition(), windowSeconds);
+        int partition = context.taskId().partition();
+        rules = new PaymentRules(
+                state, partition, windowSeconds, new PartitioningModel(partitioner, partition, partitionCount));
     }
 
     @Override

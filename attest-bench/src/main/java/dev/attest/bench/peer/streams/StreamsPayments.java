@@ -1,6 +1,7 @@
 package dev.attest.bench.peer.streams;
 
 import dev.attest.bench.peer.PeerArguments;
+import dev.attest.check.PartitioningModel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import org.apache.kafka.streams.state.Stores;
 
 /**
  * Runs the payments job on Kafka Streams with exactly-once processing. Each argument is {@code name=value}: a Kafka
- * Streams property, {@code payments.input}, {@code payments.output}, {@code payments.window.seconds} or {@code payments.totals.write.buffer.bytes}.
+ * Streams property, {@code payments.input}, {@code payments.output}, {@code payments.partitions} (for the check of misrouted merchants), {@code payments.partitioner}, {@code payments.window.seconds} or {@code payments.totals.write.buffer.bytes}.
  */
 public final class StreamsPayments {
     private StreamsPayments() {}
@@ -77,9 +78,12 @@ public final class StreamsPayments {
         Serde<byte[]> bytes = Serdes.ByteArray();
         String input = properties.getProperty("payments.input", "payments");
         String output = properties.getProperty("payments.output", "merchant-totals");
+        String partitioner = properties.getProperty("payments.partitioner", PartitioningModel.LEARNED);
+        int partitionCount = Integer.parseInt(properties.getProperty("payments.partitions", "1"));
         return new Topology()
                 .addSource("input", bytes.deserializer(), bytes.deserializer(), input)
-                .addProcessor("payments", () -> new PaymentProcessor(windowSeconds), "input")
+                .addProcessor(
+                        "payments", () -> new PaymentProcessor(windowSeconds, partitioner, partitionCount), "input")
                 .addStateStore(createStore(StreamsState.TOTALS_STORE, 16 << 20).withCachingEnabled(), "payments")
                 .addStateStore(createStore(StreamsState.SEEN_STORE, 32 << 20), "payments")
                 .addSink("output", output, bytes.serializer(), bytes.serializer(), new InputPartitioner(), "payments");

@@ -47,8 +47,8 @@ final class StreamsState implements PaymentState {
     }
 
     @Override
-    public void putStamp(byte[] key, long nowSeconds) {
-        seen.put(key, StoreWriter.encodeStamp(nowSeconds));
+    public void putStamp(byte[] key, long stampSeconds, long nowSeconds) {
+        seen.put(key, StoreWriter.encodeStamp(stampSeconds));
         if (++insertCount % INSERTS_PER_SCAN == 0) {
             deleteExpiredEntries(nowSeconds);
         }
