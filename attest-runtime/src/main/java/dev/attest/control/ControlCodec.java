@@ -7,6 +7,8 @@ import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Level;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.ControlRecord.RecordDecision;
+import dev.attest.program.RecordId;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
@@ -34,6 +36,7 @@ public final class ControlCodec {
     private static final int BEACON = 4;
     private static final int IDENTITY = 5;
     private static final int LEVEL = 6;
+    private static final int RECORD_DECISION = 16;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
     private static final int FIRST_OPTIONAL_TYPE = 32;
@@ -50,6 +53,8 @@ public final class ControlCodec {
             key = "placement/" + placement.partition();
         } else if (record instanceof Halt halt) {
             key = "halt/" + halt.partition();
+        } else if (record instanceof RecordDecision decision) {
+            key = "decision/" + decision.record().partition();
         } else if (record instanceof Beacon) {
             key = "beacon";
         } else if (record instanceof Level level) {
@@ -81,6 +86,13 @@ public final class ControlCodec {
             }
         } else if (record instanceof Halt halt) {
             writer.writeLong(HALT).writeLong(halt.partition()).writeString(halt.reason());
+        } else if (record instanceof RecordDecision decision) {
+            writer.writeLong(RECORD_DECISION)
+                    .writeString(decision.record().source())
+                    .writeLong(decision.record().partition())
+                    .writeLong(decision.record().position())
+                    .writeUuid(decision.topicId())
+                    .writeEnum(decision.action());
         } else if (record instanceof Beacon beacon) {
             writer.writeLong(BEACON).writeBytes(beacon.payload());
         } else if (record instanceof Level level) {
@@ -105,7 +117,8 @@ public final class ControlCodec {
     }
 
     private static int selectFormatVersion(ControlRecord record) {
-        return record instanceof Level
+        return record instanceof RecordDecision
+                        || record instanceof Level
                         || (record instanceof Placement placement
                                 && !placement.target().isEmpty())
                 ? 2
@@ -139,6 +152,11 @@ public final class ControlCodec {
                         reader.readList(reader::readWorker),
                         reader.readList(reader::readLong));
             case HALT -> new Halt(reader.readCount(), reader.readString());
+            case RECORD_DECISION ->
+                new RecordDecision(
+                        new RecordId(reader.readString(), reader.readCount(), reader.readLong()),
+                        reader.readUuid(),
+                        reader.readEnum(RecordDecision.Action.class));
             case BEACON -> new Beacon(reader.readBytes());
             case IDENTITY ->
                 new Identity(

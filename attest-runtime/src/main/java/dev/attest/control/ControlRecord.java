@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.program.RecordId;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
@@ -39,6 +40,19 @@ public sealed interface ControlRecord {
 
     /** A finding against the log. It stops every copy of the task until an operator writes its tombstone. */
     record Halt(int partition, String reason) implements ControlRecord {}
+
+    /**
+     * An operator's decision on one record; a task's latest one counts. It needs feature level 2.
+     *
+     * @param topicId the ID of the record's topic, so that the decision does not apply to a recreated one
+     */
+    record RecordDecision(RecordId record, UUID topicId, Action action) implements ControlRecord {
+        public enum Action {
+            RETRY,
+            SKIP,
+            DEAD_LETTER
+        }
+    }
 
     /** The coordinator's heartbeat. The placement package defines {@code payload}. */
     @SuppressWarnings("ArrayRecordComponent") // Beacons are never compared.

@@ -82,19 +82,37 @@ public final class ControlState implements ControlView {
             } else if (claims.stream().noneMatch(other -> other.value().nonce().equals(claim.nonce()))) {
                 claims.add(new Logged<>(claim, logged.offset()));
             }
-            tasks.put(claim.partition(), new TaskControl(task.placement(), List.copyOf(claims), task.halt()));
+            tasks.put(
+                    claim.partition(),
+                    new TaskControl(task.placement(), List.copyOf(claims), task.halt(), task.decision()));
             changedPartitions.add(claim.partition());
         } else if (record instanceof Placement placement) {
             TaskControl task = getTask(placement.partition());
             tasks.put(
                     placement.partition(),
                     new TaskControl(
-                            isLive ? new Logged<>(placement, logged.offset()) : null, task.claims(), task.halt()));
+                            isLive ? new Logged<>(placement, logged.offset()) : null,
+                            task.claims(),
+                            task.halt(),
+                            task.decision()));
             changedPartitions.add(placement.partition());
         } else if (record instanceof Halt halt) {
             TaskControl task = getTask(halt.partition());
-            tasks.put(halt.partition(), new TaskControl(task.placement(), task.claims(), isLive ? halt : null));
+            tasks.put(
+                    halt.partition(),
+                    new TaskControl(task.placement(), task.claims(), isLive ? halt : null, task.decision()));
             changedPartitions.add(halt.partition());
+        } else if (record instanceof ControlRecord.RecordDecision decision) {
+            int partition = decision.record().partition();
+            TaskControl task = getTask(partition);
+            tasks.put(
+                    partition,
+                    new TaskControl(
+                            task.placement(),
+                            task.claims(),
+                            task.halt(),
+                            isLive ? new Logged<>(decision, logged.offset()) : null));
+            changedPartitions.add(partition);
         } else if (record instanceof Beacon value) {
             List<Logged<Beacon>> recent =
                     new ArrayList<>(beacons.subList(beacons.size() < RECENT_BEACON_COUNT ? 0 : 1, beacons.size()));

@@ -1,5 +1,7 @@
 package dev.attest.metrics;
 
+import dev.attest.program.FailurePolicy;
+import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -23,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,7 @@ public final class WorkerMetrics implements WorkerListener {
     private final Counter outputCount;
     private final Counter sessionEndCount;
     private final Counter wipeCount;
+    private final Counter failureCount;
     private final Map<Integer, List<Meter>> taskMeters = new ConcurrentHashMap<>();
     private final Set<Integer> wipedPartitions = ConcurrentHashMap.newKeySet();
     private @Nullable Supplier<WorkerStatus> statusSource;
@@ -57,8 +62,10 @@ public final class WorkerMetrics implements WorkerListener {
         outputCount = registry.counter("attest.outputs.committed");
         sessionEndCount = registry.counter("attest.sessions.ended");
         wipeCount = registry.counter("attest.wipes");
+        failureCount = registry.counter("attest.record.failures");
         // An alert on an increase needs the series to exist before the first event.
         getVerdictCounter(Verdict.Kind.REBUILD, true);
+        Arrays.stream(FailurePolicy.Outcome.values()).forEach(this::getRemovalCounter);
         Arrays.stream(Verdict.Kind.values()).forEach(kind -> getVerdictCounter(kind, false));
     }
 
@@ -76,7 +83,21 @@ public final class WorkerMetrics implements WorkerListener {
         Gauge.builder("attest.disk", () -> sumCopies(CopyReport::diskBytes))
                 .baseUnit("bytes")
                 .register(registry);
-        Gauge.builder("attest.stalled", () -> source.get().report().stalledMs() / 1000.0)
+        for (Stall.Cause cause : Stall.Cause.values()) {
+            Gauge.builder(
+                            "attest.tasks.stalled",
+                            () -> streamStalls()
+                                    .filter(stall -> stall.cause() == cause)
+                                    .count())
+                    .tag("cause", cause.name())
+                    .register(registry);
+        }
+        Gauge.builder(
+                        "attest.stalled",
+                        () -> streamStalls()
+                                        .mapToLong(Stall::durationMs)
+                                        .reduce(source.get().report().stalledMs(), Math::max)
+                                / 1000.0)
                 .baseUnit("seconds")
                 .register(registry);
     }
@@ -113,6 +134,27 @@ public final class WorkerMetrics implements WorkerListener {
     @Override
     public void onSessionEnd(UUID sessionId, String reason) {
         sessionEndCount.increment();
+    }
+
+    @Override
+    public void onRecordFailure(int partition) {
+        failureCount.increment();
+    }
+
+    @Override
+    public void onRecordRemoved(FailurePolicy.Removal removal) {
+        getRemovalCounter(removal.outcome()).increment();
+    }
+
+    private Counter getRemovalCounter(FailurePolicy.Outcome outcome) {
+        return registry.counter("attest.records.removed", "outcome", outcome.name());
+    }
+
+    private Stream<Stall> streamStalls() {
+        return getCopies().values().stream()
+                .map(CopyReport::stall)
+                .filter(Objects::nonNull)
+                .filter(Stall::isSignificant);
     }
 
     /** A verdict's own reason is free text, so the tag is one of a fixed set. */

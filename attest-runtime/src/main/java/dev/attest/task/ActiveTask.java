@@ -4,10 +4,12 @@ import dev.attest.changelog.ChainCheck;
 import dev.attest.commit.Participant;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.ProcessingException;
 import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.SessionClaim;
 import dev.attest.protocol.VerifiedState;
 import dev.attest.runtime.Request;
+import dev.attest.runtime.Stall;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
@@ -30,6 +32,7 @@ final class ActiveTask implements Participant {
     private final TaskStore store;
     private final WriteBuffer buffer;
     private final Execution execution;
+    private final FailedRecords failures;
     private final TopicPartition changelog;
     private final int maxPartBytes;
     private final TaskHost host;
@@ -41,9 +44,12 @@ final class ActiveTask implements Participant {
     private boolean isEnlisted;
     private boolean isInFlight;
     private boolean hasCaughtUp;
+    private boolean isWaitingForThread;
     private long enlistedBytes;
 
-    ActiveTask(VerifiedState state, TopicPartition changelog, TaskContext context, TaskHost host) {
+    ActiveTask(
+            VerifiedState state, TopicPartition changelog, FailedRecords failures, TaskContext context, TaskHost host) {
+        this.failures = failures;
         this.changelog = changelog;
         this.host = host;
         this.context = context;
@@ -65,6 +71,8 @@ final class ActiveTask implements Participant {
                         context.clock(),
                         host::wake,
                         input -> context.requestOffsets(input, host)));
+        failures.prepareExecution();
+        execution.setFailurePolicy(failures);
     }
 
     SessionClaim getClaim() {
@@ -86,9 +94,13 @@ final class ActiveTask implements Participant {
         if (!Backpressure.admitWrite(store, host)) {
             return false;
         }
-        if (host.mayProcess(changelog.partition()) && execution.processInput()) {
+        if (!isEnlisted && !isInFlight) {
+            failures.markCommitted();
+        }
+        isWaitingForThread = !host.mayProcess(changelog.partition());
+        if (!isWaitingForThread && processSlice()) {
             int sliceCount = host.recordProcessing(changelog.partition(), execution.getInputLag());
-            while (sliceCount > 0 && execution.processInput()) {
+            while (sliceCount > 0 && processSlice()) {
                 sliceCount--;
             }
         }
@@ -102,6 +114,45 @@ final class ActiveTask implements Participant {
             }
         }
         return true;
+    }
+
+    private boolean processSlice() {
+        if (!failures.pollAttempt(host)) {
+            return false;
+        }
+        try {
+            boolean hasWorked = execution.processInput();
+            failures.checkRecovery(execution, hasWorked);
+            return hasWorked;
+        } catch (ProcessingException e) {
+            if (!failures.scheduleRetry(e)) {
+                throw e;
+            }
+            host.scheduleStep(0);
+            return false;
+        }
+    }
+
+    /** Returns what the task waits for, or null. */
+    @Nullable
+    Stall findBlocker() {
+        Stall input = execution.findInputStall(host.getNowMs());
+        if (input != null && input.cause() == Stall.Cause.INPUT_UNREACHABLE) {
+            return input;
+        }
+        if (isEnlisted || isInFlight) {
+            return Blockers.COMMIT;
+        }
+        if (execution.getInputLag() == 0) {
+            return execution.isCaughtUp() ? input : Blockers.FIRST_FETCH;
+        }
+        if (isStoreUsable && store.isBackpressured()) {
+            return Blockers.DISK;
+        }
+        if (!isWaitingForThread) {
+            return input;
+        }
+        return host.getCommitter().isFull() ? Blockers.COMMIT : Blockers.BACKLOG;
     }
 
     /** Asks for a commit of what is staged, and returns whether a transaction has taken it. */

@@ -9,7 +9,7 @@ record Fault(Kind kind, String reason) {
         LOG_DAMAGE,
         /** A published halt, or a failed check on Kafka. It ends when its cause is gone. */
         PUBLISHED,
-        /** User code failed. It ends when the task leaves this worker or the worker restarts. */
+        /** User code failed. It ends for the next attempt: after a backoff, or at an operator's decision. */
         PROCESSOR,
         /** This worker cannot use the copy. It tries again after a backoff, while another worker takes the task. */
         COPY

@@ -44,7 +44,7 @@ final class Halt {
     }
 
     /** Returns whether the copy may be verified again. */
-    boolean pollEnd(Scheduling scheduling) {
+    boolean pollEnd(FailedRecords failures, Scheduling scheduling) {
         ControlView view = context.ownership().control();
         if (publication != null && !(publication.poll() && view.getPosition() > publication.getResult())) {
             return false;
@@ -52,7 +52,10 @@ final class Halt {
         TaskControl control = view.getTask(partition);
         return switch (fault.kind()) {
             case LOG_DAMAGE, PUBLISHED -> findSharedCause(control, context) == null;
-            case PROCESSOR -> !control.isOwner(context.ownership().worker());
+            case PROCESSOR ->
+                !control.isOwner(context.ownership().worker())
+                        || failures.hasNewDecision()
+                        || failures.pollAttempt(scheduling);
             case COPY -> scheduling.hasReached(retryAtMs);
         };
     }

@@ -50,6 +50,7 @@ public final class Task {
     private final TaskContext context;
     private final LocalCopy copy;
     private final TaskReporter reporter;
+    private final FailedRecords failures;
     private final CommittedReads reads = new CommittedReads();
     private final Backoff claimBackoff = new Backoff(20, 1_000);
     private final Backoff copyBackoff = new Backoff(1_000, 60_000);
@@ -67,7 +68,8 @@ public final class Task {
         changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);
         copy = new LocalCopy(partition, context);
         lateClaims = new LateClaims(context.ownership());
-        reporter = new TaskReporter(partition, copy, context.listener(), onTransition);
+        failures = new FailedRecords(partition, context);
+        reporter = new TaskReporter(partition, copy, new Blockers(failures), context.listener(), onTransition);
         phase = new Closed(new Retention(copy, false, context));
     }
 
@@ -146,8 +148,7 @@ public final class Task {
         } catch (StoreException e) {
             next = handleStoreFailure(e, host);
         } catch (ProcessingException e) {
-            LOGGER.error("Task {}: the processor failed", partition, e);
-            next = leavePhase(new Fault(Fault.Kind.PROCESSOR, String.valueOf(e.getMessage())), host);
+            next = handleProcessingFailure(e, host);
         } catch (LogDamageException e) {
             next = leavePhase(Fault.createLogDamage(e.getMessage()), host);
         } catch (PositionLostException e) {
@@ -167,7 +168,7 @@ public final class Task {
         if (!(phase instanceof Running)) {
             reads.refuseAll(partition, phase.getName());
         }
-        reporter.update(phase, host.getNowMs());
+        reporter.update(phase, host);
     }
 
     private Phase advance(TaskControl control, TaskHost host, boolean isLeaving) {
@@ -181,6 +182,9 @@ public final class Task {
         String sharedCause = Halt.findSharedCause(control, context);
         if (!isOwner) {
             reporter.markProgress();
+        }
+        if (!isOwner && !phase.holdsClaim()) {
+            failures.forgetFailure();
         }
         if (!phase.holdsClaim()) {
             lateClaims.removeAll(control, host);
@@ -264,7 +268,7 @@ public final class Task {
         reporter.reportVerdict(
                 Verdict.describeVerified(copy.getLastCommit(), copy.getRebuildReason(), verifier.getReplayedCount()));
         copy.finishRebuild();
-        return new Running(new ActiveTask(state, changelogPartition, context, host));
+        return new Running(new ActiveTask(state, changelogPartition, failures, context, host));
     }
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
@@ -289,7 +293,7 @@ public final class Task {
     }
 
     private Phase advanceHalted(Halted halted, TaskHost host, boolean isLeaving) {
-        boolean hasEnded = halted.halt().pollEnd(host);
+        boolean hasEnded = halted.halt().pollEnd(failures, host);
         if (!copy.pollCheckpoint(host)) {
             return phase;
         }
@@ -299,6 +303,17 @@ public final class Task {
         }
         reporter.markProgress();
         return hasEnded || isLeaving ? enterUnclaimed(null, host) : phase;
+    }
+
+    private Phase handleProcessingFailure(ProcessingException failure, TaskHost host) {
+        if (failure.isStoreInterrupted() && phase instanceof Running running) {
+            running.task().abandonStore();
+            copy.closeAfterError();
+            if (failures.findRecordToRemove() != null) {
+                return leavePhase(null, host);
+            }
+        }
+        return leavePhase(new Fault(Fault.Kind.PROCESSOR, String.valueOf(failure.getMessage())), host);
     }
 
     /** Corruption leads to a rebuild, and any other error to a new verification; repeated ones to a backoff first. */

@@ -1,6 +1,8 @@
 package dev.attest.task;
 
 import dev.attest.protocol.Follower;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.InputProgress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,9 +14,11 @@ public final class TaskReporter {
 
     private final int partition;
     private final LocalCopy copy;
+    private final Blockers blockers;
     private final WorkerListener listener;
     private final Runnable onTransition;
     private volatile CopyReport report;
+    private volatile TaskActivity activity = TaskActivity.NONE;
     private volatile long waitingSinceMs = Long.MAX_VALUE;
     private volatile boolean isDeleted;
     private @Nullable Verdict verdict;
@@ -22,7 +26,8 @@ public final class TaskReporter {
     private long processedCount;
     private long processedBeforeRun;
 
-    TaskReporter(int partition, LocalCopy copy, WorkerListener listener, Runnable onTransition) {
+    TaskReporter(int partition, LocalCopy copy, Blockers blockers, WorkerListener listener, Runnable onTransition) {
+        this.blockers = blockers;
         this.partition = partition;
         this.copy = copy;
         this.listener = listener;
@@ -32,6 +37,10 @@ public final class TaskReporter {
 
     public CopyReport getReport() {
         return report;
+    }
+
+    public TaskActivity getActivity() {
+        return activity;
     }
 
     /** Returns whether the copy is closed and its files were deleted. */
@@ -66,19 +75,38 @@ public final class TaskReporter {
         listener.onVerdict(partition, latest);
     }
 
-    void update(Phase phase, long nowMs) {
+    void update(Phase phase, TaskHost host) {
+        long nowMs = host.getNowMs();
         PhaseName previous = report.phase();
         if (phase.getName() == previous && nowMs < nextReportMs) {
             return;
         }
         nextReportMs = nowMs + REPORT_INTERVAL_MS;
         report = createReport(phase);
+        activity = new TaskActivity(
+                findCommittedProgress(phase),
+                blockers.findBlocker(phase, host),
+                phase instanceof Phase.Running running ? running.task().getExecution() : null);
         isDeleted = phase instanceof Phase.Closed closed && closed.retention().isDeleted();
         if (phase.getName() != previous) {
             LOGGER.debug("Task {}: {} -> {}", partition, previous, phase.getName());
             listener.onTransition(partition, previous, phase.getName());
             onTransition.run();
         }
+    }
+
+    private @Nullable InputProgress findCommittedProgress(Phase phase) {
+        CommitPoint last = copy.getLastCommit();
+        return switch (phase.getName()) {
+            case RUNNING, STANDBY ->
+                last == null ? InputProgress.INITIAL : last.header().progress();
+            case SUSPENDED, HALTED ->
+                last == null || activity.committed() == null
+                        ? activity.committed()
+                        : last.header().progress();
+            case ACQUIRING -> activity.committed();
+            case CLOSED, RESTORING -> null;
+        };
     }
 
     private CopyReport createReport(Phase phase) {

@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.commit.CommitListener;
+import dev.attest.program.FailurePolicy;
 
 /** Receives a worker's events, on the thread that caused them. Implementations return quickly. */
 public interface WorkerListener extends CommitListener {
@@ -11,4 +12,10 @@ public interface WorkerListener extends CommitListener {
 
     /** Called when a copy discards its files to rebuild. */
     default void onWipe(int partition, String reason) {}
+
+    /** Called for each failed attempt that leaves a record waiting. */
+    default void onRecordFailure(int partition) {}
+
+    /** Called when a record is dead-lettered, skipped or rejected; again if that does not commit. */
+    default void onRecordRemoved(FailurePolicy.Removal removal) {}
 }

@@ -48,6 +48,7 @@ final class ControlLoop extends Loop {
     private @Nullable CompletableFuture<?> exitAnnouncement;
     private long deadlineMs = Long.MAX_VALUE;
     private long nextBalanceMs = Long.MIN_VALUE;
+    private long nextWatchMs = Long.MIN_VALUE;
 
     ControlLoop(WorkerSettings settings, Program program, WorkerEnvironment environment) {
         super(environment.clock());
@@ -111,7 +112,7 @@ final class ControlLoop extends Loop {
             TaskReporter reporter = slot.getTask().getReporter();
             stalledSinceMs = Math.min(stalledSinceMs, reporter.getWaitingSinceMs());
             if (!reporter.isDeleted()) {
-                copies.add(reporter.getReport());
+                copies.add(slot.getReport());
             }
         }
         for (TaskLoop loop : taskLoops) {
@@ -147,6 +148,10 @@ final class ControlLoop extends Loop {
         }
         if (placement == null && !isLeaving && context.monitor().isStarted()) {
             placement = joinApplication();
+        }
+        if (getNowMs() >= nextWatchMs) {
+            nextWatchMs = Clock.computeNextTickMs(getNowMs(), ProgressWatch.UPDATE_INTERVAL_MS);
+            dispatcher.getSlots().forEach(slot -> slot.watchProgress(getNowMs()));
         }
         if (placement != null && exitAnnouncement == null) {
             scheduleStep(placement.step());

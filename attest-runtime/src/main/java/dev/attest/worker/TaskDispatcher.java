@@ -114,7 +114,7 @@ final class TaskDispatcher {
     }
 
     private TaskSlot createSlot(int partition, TaskLoop loop) {
-        TaskSlot slot = new TaskSlot(new Task(partition, context, onTransition), loop);
+        TaskSlot slot = new TaskSlot(new Task(partition, context, onTransition), loop, context);
         slots.put(partition, slot);
         loop.addSlot(slot);
         return slot;

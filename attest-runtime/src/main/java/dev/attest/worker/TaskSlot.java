@@ -1,15 +1,20 @@
 package dev.attest.worker;
 
 import dev.attest.runtime.Scheduling;
+import dev.attest.task.CopyReport;
 import dev.attest.task.Task;
+import dev.attest.task.TaskContext;
+import dev.attest.task.TaskReporter;
 
 /** A task and the loop that should step it. The control thread chooses; the current loop hands the task over. */
 final class TaskSlot {
     private final Task task;
+    private final ProgressWatch watch;
     private volatile TaskLoop target;
     private volatile Scheduling host;
 
-    TaskSlot(Task task, TaskLoop host) {
+    TaskSlot(Task task, TaskLoop host, TaskContext context) {
+        watch = new ProgressWatch(task.getPartition(), context);
         this.task = task;
         this.host = host;
         target = host;
@@ -34,5 +39,15 @@ final class TaskSlot {
 
     void wakeHost() {
         host.wake();
+    }
+
+    /** Returns the task's report with its stall. Thread-safe. */
+    CopyReport getReport() {
+        return watch.completeReport(task.getReporter().getReport());
+    }
+
+    void watchProgress(long nowMs) {
+        TaskReporter reporter = task.getReporter();
+        watch.update(reporter.getReport(), reporter.getActivity(), host.getNowMs(), nowMs);
     }
 }

@@ -81,9 +81,13 @@ final class DriverWorker {
 
     /** Returns whether every task has halted, or is running with no known lag. */
     boolean isSettled(int taskCount) {
+        worker.getStatus().report().copies().stream()
+                .filter(copy -> copy.phase() == PhaseName.RUNNING && copy.stall() == null)
+                .forEach(copy -> haltedPartitions.remove(copy.partition()));
         long runningCount = worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == PhaseName.RUNNING
                         && copy.inputLag() == 0
+                        && copy.stall() == null
                         && !haltedPartitions.contains(copy.partition()))
                 .count();
         return runningCount + haltedPartitions.size() == taskCount;

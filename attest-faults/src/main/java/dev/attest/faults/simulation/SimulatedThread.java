@@ -33,6 +33,10 @@ final class SimulatedThread {
         scheduleStep(0);
     }
 
+    boolean isPaused() {
+        return pauseCount > 0;
+    }
+
     void pause() {
         pauseCount++;
     }

@@ -31,6 +31,7 @@ import dev.attest.worker.WorkerStatus;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,7 @@ public final class Simulation {
         recorder.addInvariant(new IntactDiskIsNotRebuilt(environment.cluster(), changelog));
         recorder.addInvariant(new ChangelogSufficesForRebuild(environment.cluster(), changelog));
         recorder.addInvariant(new IdentityPrecedesClaims());
+        recorder.addInvariant(new NoStallIsSilent(environment, fleet, history, UnaryOperator.identity()));
         recorder.addInvariant(new HaltsOnlyOnDamage());
         recorder.addInvariant(new FilesSurviveLogDamage());
         if (environment.workload() instanceof PaymentsWorkload payments) {

@@ -92,6 +92,13 @@ final class WorkerProcess {
         return threads;
     }
 
+    /** Requires that the worker has started. */
+    boolean isControlThreadPaused() {
+        return threads.get(threads.size()
+                        - Objects.requireNonNull(worker).getActors().size())
+                .isPaused();
+    }
+
     /** Returns the worker's status, or null before it has started. */
     @Nullable
     WorkerStatus getStatus() {

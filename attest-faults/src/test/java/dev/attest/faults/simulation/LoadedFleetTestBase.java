@@ -62,10 +62,14 @@ abstract class LoadedFleetTestBase {
             }
         });
         fleet = Fleet.start(environment);
+        addObservers();
         producer = new InputProducer(environment);
         producer.start(scenario.maxInputGapMs());
         runFor(durationMs);
     }
+
+    /** Called before the first event. */
+    void addObservers() {}
 
     long countCopies(PhaseName phase) {
         return IntStream.range(0, TASK_COUNT)

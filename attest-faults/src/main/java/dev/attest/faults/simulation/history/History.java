@@ -45,6 +45,13 @@ public final class History {
         return unprocessedCount;
     }
 
+    /** Returns whether the task has a committed input record that no commit covers yet. */
+    public boolean hasUnprocessedInput(int partition) {
+        return inputTopics.stream()
+                .anyMatch(topic ->
+                        getInputs(topic, partition).ceilingKey(getPosition(getLastCommit(partition), topic)) != null);
+    }
+
     public @Nullable CommitPoint getLastCommit(int partition) {
         return getCommit(partition, steps.get(partition).size());
     }

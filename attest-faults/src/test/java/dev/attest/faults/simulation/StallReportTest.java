@@ -1,0 +1,113 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.invariant.ExactlyOnce;
+import dev.attest.runtime.Stall;
+import dev.attest.task.CopyReport;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Each fault that blocks a task is reported with its own cause. */
+class StallReportTest extends LoadedFleetTestBase {
+    private UnaryOperator<CopyReport> reportFilter = UnaryOperator.identity();
+
+    @Override
+    void addObservers() {
+        History history = new History(environment.workload(), TASK_COUNT);
+        environment.cluster().setListener(new LogObserver(environment, history));
+        recorder.addInvariant(new ExactlyOnce(history));
+        recorder.addInvariant(new NoStallIsSilent(environment, fleet, history, reportFilter));
+    }
+
+    @Test
+    void cutFromOneInputPartitionIsReportedForThatTaskUntilItEnds() {
+        startWorkers(1, 0);
+        cutInputRoute();
+
+        assertThat(listCauses(0)).containsExactly(Stall.Cause.INPUT_UNREACHABLE);
+        assertThat(listCauses(1)).isEmpty();
+
+        fleet.listProcesses().get(0).getConnection().setRoutesDown(route -> false);
+        runFor(NoStallIsSilent.TIMEOUT_MS);
+        assertThat(listCauses(0)).isEmpty();
+    }
+
+    @Test
+    void invariantFailsIfTheStallIsNotReported() {
+        reportFilter = report -> report.withStall(null);
+        startWorkers(1, 0);
+
+        assertThatThrownBy(this::cutInputRoute).hasMessageContaining("NoStallIsSilent");
+    }
+
+    @Test
+    void ownerAndStandbyMeasureTheLagBehindAnOpenTransaction() {
+        startWorkers(2, 1);
+        environment.cluster().setTransactionTimeoutMs(600_000);
+        environment.cluster().beginTransaction().append(new ProducerRecord<>("payments", 0, null, new byte[1]));
+        producer.appendToAll();
+        runFor(8_000);
+
+        assertThat(listCauses(0)).containsExactly(Stall.Cause.OPEN_INPUT_TRANSACTION);
+        assertThat(fleet.listCopies(0)).hasSize(2).allMatch(copy -> copy.inputLag() >= 2);
+    }
+
+    @Test
+    void stallOutlastsTheFailedCommitAndTheAcquisitionsThatFollowIt() {
+        startWorkers(1, 0);
+        environment.getPartition(environment.getTopics().getChangelog(), 0).beginOutage();
+        producer.appendToAll();
+        runFor(20_000);
+
+        assertThat(listCauses(0)).singleElement().isIn(Stall.Cause.FENCE_PENDING, Stall.Cause.SUSPENDED);
+        assertThat(fleet.listCopies(0).get(0).stall().durationMs()).isGreaterThan(18_000);
+    }
+
+    @Test
+    void controlThreadReportsATaskThreadThatHangs() {
+        startWorkers(1, 0);
+        List<SimulatedThread> threads = fleet.listProcesses().get(0).getThreads();
+        threads.get(threads.size() - 1).pause();
+        producer.appendToAll();
+        runFor(5_000);
+
+        assertThat(listCauses(0)).containsExactly(Stall.Cause.PROCESSOR_HANGING);
+        assertThat(fleet.listCopies(0)).allMatch(copy -> copy.inputLag() > 0);
+    }
+
+    @Test
+    void idleTasksReportNeitherAStallNorALag() {
+        startWorkers(2, 1);
+        producer.stop();
+        runFor(30_000);
+
+        assertThat(fleet.listStatuses())
+                .flatMap(status -> status.report().copies())
+                .hasSize(2 * TASK_COUNT)
+                .allMatch(copy -> copy.stall() == null && copy.inputLag() == 0);
+    }
+
+    private void cutInputRoute() {
+        fleet.listProcesses()
+                .get(0)
+                .getConnection()
+                .setRoutesDown(route -> route.target().equals(new TopicPartition("payments", 0)));
+        producer.appendToAll();
+        runFor(2 * NoStallIsSilent.TIMEOUT_MS);
+    }
+
+    private List<Stall.Cause> listCauses(int partition) {
+        return fleet.listCopies(partition).stream()
+                .map(CopyReport::stall)
+                .filter(Objects::nonNull)
+                .map(Stall::cause)
+                .toList();
+    }
+}

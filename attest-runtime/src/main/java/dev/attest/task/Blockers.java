@@ -1,0 +1,92 @@
+package dev.attest.task;
+
+import dev.attest.program.ProcessingException;
+import dev.attest.protocol.Follower;
+import dev.attest.runtime.Stall;
+import dev.attest.runtime.Stall.Cause;
+import org.jspecify.annotations.Nullable;
+
+/** Names what the owner of one task waits for, in each phase. */
+final class Blockers {
+    static final Stall COMMIT = new Stall(Cause.COMMIT_PENDING, "the transaction has not committed", 0);
+    static final Stall FIRST_FETCH =
+            new Stall(Cause.INPUT_UNREACHABLE, "the first fetch of an input has no response", 0);
+    static final Stall BACKLOG = new Stall(Cause.BACKLOG, "the thread works on the backlogs of other tasks", 0);
+
+    /** Not movable, because the tasks of a disk that is only slow would overload the next one. */
+    static final Stall DISK = new Stall(Cause.DISK, "the store waits for its writes to the disk", 0, false);
+
+    private static final Stall FENCE = new Stall(
+            Cause.FENCE_PENDING,
+            "Kafka has not confirmed the claim, the fence of the previous owner or the barrier",
+            0);
+    private static final Stall RELEASE =
+            new Stall(Cause.SUSPENDED, "the last transaction or the release of the claim is not confirmed", 0);
+
+    /** How long an event explains the wait that follows it. */
+    private static final long RECENT_MS = 3_000;
+
+    private final FailedRecords failures;
+    private long followerPosition;
+    private long followerMovedMs;
+
+    Blockers(FailedRecords failures) {
+        this.failures = failures;
+    }
+
+    @Nullable
+    Stall findBlocker(Phase phase, TaskHost host) {
+        if (phase instanceof Phase.Halted halted) {
+            return describeFault(halted.halt().getFault());
+        }
+        ProcessingException failure = failures.getFailure();
+        if (failure != null) {
+            return new Stall(Cause.FAILED_RECORD, String.valueOf(failure.getMessage()), 0);
+        }
+        if (phase instanceof Phase.Running running) {
+            return running.task().findBlocker();
+        }
+        if (phase instanceof Phase.Acquiring acquiring) {
+            return acquiring.verifier().hasAppendedBarrier()
+                    ? describeRestore(acquiring.verifier().getFollower(), host.getNowMs())
+                    : FENCE;
+        }
+        if (phase instanceof Phase.Following) {
+            return new Stall(
+                    Cause.FENCE_PENDING,
+                    host.getCommitter().getReadySession() == null
+                            ? "the transactional producer has not started"
+                            : "the previous owner has not released its claim",
+                    0);
+        }
+        return phase instanceof Phase.Suspended ? RELEASE : null;
+    }
+
+    private static Stall describeFault(Fault fault) {
+        return new Stall(
+                fault.kind() == Fault.Kind.PROCESSOR ? Cause.FAILED_RECORD : Cause.HALTED,
+                fault.reason(),
+                0,
+                fault.kind() == Fault.Kind.COPY);
+    }
+
+    private Stall describeRestore(Follower follower, long nowMs) {
+        if (follower.getPosition() != followerPosition) {
+            followerPosition = follower.getPosition();
+            followerMovedMs = nowMs;
+        }
+        if (follower.getLag() == 0) {
+            return new Stall(
+                    Cause.RESTORING,
+                    "the copy loads its files, or waits for its barrier or the check of the topics",
+                    0,
+                    true);
+        }
+        return nowMs - followerMovedMs < RECENT_MS
+                ? new Stall(Cause.RESTORING, "the copy reads the changelog at offset " + followerPosition, 0)
+                : new Stall(
+                        Cause.CHANGELOG_UNREACHABLE,
+                        "the copy has read nothing after changelog offset " + followerPosition,
+                        0);
+    }
+}

@@ -1,0 +1,179 @@
+package dev.attest.task;
+
+import dev.attest.control.ControlRecord.RecordDecision;
+import dev.attest.control.Logged;
+import dev.attest.log.LogDescription;
+import dev.attest.program.Execution;
+import dev.attest.program.FailurePolicy;
+import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordId;
+import dev.attest.runtime.Scheduling;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Retries the failed records of one task. For {@link #RETRY_TIMEOUT_MS} the task keeps running; then the record is
+ * dead-lettered, or the task halts between further attempts (journal/bad-records.md). It outlives the executions.
+ */
+final class FailedRecords implements FailurePolicy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FailedRecords.class);
+    private static final long RETRY_TIMEOUT_MS = 5_000;
+    private static final long MIN_BACKOFF_MS = 50;
+    private static final long MAX_BACKOFF_MS = 60_000;
+
+    private final int partition;
+    private final TaskContext context;
+
+    /** When each signature last was dead-lettered. While it recurs, its records are not retried. */
+    private final Map<List<Object>, Long> permanentSignatures = new HashMap<>();
+
+    private @Nullable ProcessingException failure;
+    private @Nullable Logged<RecordDecision> decision;
+    private @Nullable Removal removal;
+    private long firstFailureMs;
+    private long nextAttemptMs;
+
+    /** Whether the next attempt is at or after the end of the retry timeout. */
+    private boolean isLastAttempt;
+
+    /** The next record can replace the removal with another, so the task commits first. */
+    private boolean isRemovalUncommitted;
+
+    FailedRecords(int partition, TaskContext context) {
+        this.partition = partition;
+        this.context = context;
+    }
+
+    /** Precedes each execution. */
+    void prepareExecution() {
+        decision = context.ownership().control().getTask(partition).decision();
+        removal = decision == null ? null : toRemoval(decision.value());
+        RecordId failed = findRecordToRemove();
+        if (failure != null
+                && failed != null
+                && (removal == null || !removal.record().equals(failed))) {
+
+            removal = new Removal(failed, Outcome.DEAD_LETTERED, String.valueOf(failure.getCause()));
+        }
+        isRemovalUncommitted = false;
+        nextAttemptMs = Long.MIN_VALUE;
+    }
+
+    private @Nullable Removal toRemoval(RecordDecision decided) {
+        LogDescription.Topic topic =
+                context.monitor().getDescription().topics().get(decided.record().source());
+        if (topic != null && !topic.id().equals(decided.topicId())) {
+            return null;
+        }
+        return switch (decided.action()) {
+            case RETRY -> null;
+            case SKIP -> new Removal(decided.record(), Outcome.SKIPPED, "skipped by an operator");
+            case DEAD_LETTER -> new Removal(decided.record(), Outcome.DEAD_LETTERED, "dead-lettered by an operator");
+        };
+    }
+
+    /** Returns the record that has interrupted the store. Another attempt would again discard the work before it. */
+    @Nullable
+    RecordId findRecordToRemove() {
+        RecordId record = failure != null && failure.isStoreInterrupted() && !FailureClassifier.isRetriable(failure)
+                ? failure.getRecord()
+                : null;
+        return record != null && record.isInputRecord() ? record : null;
+    }
+
+    void forgetFailure() {
+        failure = null;
+    }
+
+    /** Returns the failure that blocks the task, or null. */
+    @Nullable
+    ProcessingException getFailure() {
+        return failure;
+    }
+
+    /** Records that the task has no uncommitted work. */
+    void markCommitted() {
+        isRemovalUncommitted = false;
+    }
+
+    /** Returns whether the task may process its next slice. */
+    boolean pollAttempt(Scheduling scheduling) {
+        return !isRemovalUncommitted && (failure == null || scheduling.hasReached(nextAttemptMs));
+    }
+
+    /** Returns whether an operator has decided on a record since the latest execution began. */
+    boolean hasNewDecision() {
+        return !Objects.equals(
+                decision, context.ownership().control().getTask(partition).decision());
+    }
+
+    /** Schedules the next attempt, and returns whether the task keeps running until then. */
+    boolean scheduleRetry(ProcessingException latest) {
+        long nowMs = context.clock().getMonotonicMs();
+        boolean wasLastAttempt = hasTimedOut(latest.getRecord());
+        if (!isFailing(latest.getRecord())) {
+            firstFailureMs = nowMs;
+            LOGGER.warn("Task {} retries with backoff", partition, latest);
+        }
+        failure = latest;
+        context.listener().onRecordFailure(partition);
+        nextAttemptMs = nowMs + Math.max(MIN_BACKOFF_MS, Math.min(MAX_BACKOFF_MS, (nowMs - firstFailureMs) / 2));
+        if (!wasLastAttempt) {
+            nextAttemptMs = Math.min(nextAttemptMs, firstFailureMs + RETRY_TIMEOUT_MS);
+        }
+        isLastAttempt = nextAttemptMs >= firstFailureMs + RETRY_TIMEOUT_MS;
+        return !wasLastAttempt && !latest.isStoreInterrupted();
+    }
+
+    /** Forgets the failure if {@code execution}, whose latest slice has not failed, is past it. */
+    void checkRecovery(Execution execution, boolean hasWorked) {
+        if (failure != null
+                && (failure.getRecord() == null
+                        ? hasWorked || execution.isCaughtUp()
+                        : execution.hasPassed(failure.getRecord()))) {
+            LOGGER.info(
+                    "Task {} continues after {} ms", partition, context.clock().getMonotonicMs() - firstFailureMs);
+            failure = null;
+        }
+    }
+
+    @Override
+    public @Nullable Removal getRemoval() {
+        return removal;
+    }
+
+    @Override
+    public boolean isPermanent(RecordId record, Throwable cause) {
+        if (FailureClassifier.isRetriable(cause)) {
+            return false;
+        }
+        long nowMs = context.clock().getMonotonicMs();
+        permanentSignatures.values().removeIf(lastMs -> nowMs - lastMs > MAX_BACKOFF_MS);
+        List<Object> signature = FailureClassifier.computeSignature(cause);
+        boolean isPermanent = permanentSignatures.containsKey(signature) || hasTimedOut(record);
+        if (isPermanent) {
+            permanentSignatures.put(signature, nowMs);
+        }
+        return isPermanent;
+    }
+
+    @Override
+    public void onRemoved(Removal removed) {
+        isRemovalUncommitted |= removed.equals(removal);
+        LOGGER.warn("Task {}: {}: {}: {}", partition, removed.outcome(), removed.record(), removed.reason());
+        context.listener().onRecordRemoved(removed);
+    }
+
+    private boolean isFailing(@Nullable RecordId record) {
+        return failure != null && Objects.equals(failure.getRecord(), record);
+    }
+
+    private boolean hasTimedOut(@Nullable RecordId record) {
+        return isFailing(record) && isLastAttempt;
+    }
+}

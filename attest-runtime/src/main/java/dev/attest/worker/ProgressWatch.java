@@ -1,0 +1,140 @@
+package dev.attest.worker;
+
+import dev.attest.log.InputLag;
+import dev.attest.program.RecordId;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Stall;
+import dev.attest.store.InputProgress;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.task.TaskActivity;
+import dev.attest.task.TaskContext;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the stalls of one task. Only a commit counts as progress, and pending input is measured at the input's leader,
+ * so a wait that no code has foreseen is found too (journal/stalls.md). The control thread updates it, because the
+ * task's own thread can hang; {@link #completeReport} is thread-safe.
+ */
+final class ProgressWatch {
+    static final long UPDATE_INTERVAL_MS = 200;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProgressWatch.class);
+    private static final long MIN_STALL_MS = 1_000;
+    private static final long LOOKUP_INTERVAL_MS = 2_000;
+    private static final long UNKNOWN_LAG = -1;
+    private static final Stall UNEXPLAINED =
+            new Stall(Stall.Cause.UNKNOWN, "the input has records, and the task does not commit them", 0);
+
+    private final int partition;
+    private final TaskContext context;
+    private volatile @Nullable Stall stall;
+    private volatile long measuredLag = UNKNOWN_LAG;
+    private @Nullable InputProgress committed;
+    private @Nullable CompletableFuture<Long> lookup;
+    private Stall.@Nullable Cause loggedCause;
+    private long nextLookupMs;
+    private long nextLogMs = Long.MIN_VALUE;
+    private long pendingSinceMs = Long.MAX_VALUE;
+
+    ProgressWatch(int partition, TaskContext context) {
+        this.partition = partition;
+        this.context = context;
+    }
+
+    /** Adds the stall and the measured lag to what the task's thread reported. */
+    CopyReport completeReport(CopyReport report) {
+        Stall current = stall;
+        long lag = Math.max(report.inputLag(), measuredLag);
+        if (current == null) {
+            return lag == report.inputLag() ? report : report.withInputLag(lag);
+        }
+        boolean isKnown = lag > 0 || (measuredLag == 0 && current.cause() != Stall.Cause.INPUT_UNREACHABLE);
+        return report.withStall(current).withInputLag(isKnown ? lag : UNKNOWN_LAG);
+    }
+
+    /** {@code threadTimeMs} is when the task's thread last began or ended a step. */
+    void update(CopyReport report, TaskActivity activity, long threadTimeMs, long nowMs) {
+        boolean isOwner = context.ownership()
+                .control()
+                .getTask(partition)
+                .isOwner(context.ownership().worker());
+        // An owner that acquires its task again and again has not advanced.
+        if (!Objects.equals(committed, activity.committed()) && !(isOwner && activity.committed() == null)) {
+            committed = activity.committed();
+            lookup = null;
+            measuredLag = UNKNOWN_LAG;
+            nextLookupMs = nowMs + MIN_STALL_MS;
+            pendingSinceMs = Long.MAX_VALUE;
+        }
+        measureLag(nowMs);
+        Stall blocker = nowMs - threadTimeMs >= MIN_STALL_MS ? describeHang(activity) : activity.blocker();
+        if (blocker == null && (measuredLag > 0 || report.inputLag() > 0 || report.phase() != PhaseName.RUNNING)) {
+            blocker = UNEXPLAINED;
+        }
+        if (blocker == null || !isOwner) {
+            pendingSinceMs = Long.MAX_VALUE;
+            stall = null;
+        } else {
+            pendingSinceMs = Math.min(pendingSinceMs, nowMs);
+            // Input waits for up to one commit interval by design.
+            long durationMs = Math.max(
+                    blocker.durationMs(),
+                    nowMs - pendingSinceMs - context.settings().commitIntervalMs());
+            Stall latest = blocker.withDuration(durationMs);
+            stall = durationMs >= MIN_STALL_MS || latest.isSignificant() ? latest : null;
+        }
+        logChange(nowMs);
+    }
+
+    /** A standby measures too, so that the lag of a task whose owner is down still has a source. */
+    private void measureLag(long nowMs) {
+        if (lookup != null && lookup.isDone()) {
+            if (!lookup.isCompletedExceptionally()) {
+                measuredLag = lookup.join();
+            }
+            lookup = null;
+        }
+        if (committed == null || nowMs < nextLookupMs) {
+            return;
+        }
+        if (lookup == null) {
+            // The lookups of all tasks start in one step, and so share their requests.
+            nextLookupMs = Clock.computeNextTickMs(nowMs, LOOKUP_INTERVAL_MS);
+            lookup = InputLag.requestLag(
+                    context.log(), context.program().getTopics().inputs(), partition, committed.positions());
+        }
+    }
+
+    private static Stall describeHang(TaskActivity activity) {
+        RecordId record =
+                activity.execution() == null ? null : activity.execution().findCurrentRecord();
+        return new Stall(
+                Stall.Cause.PROCESSOR_HANGING,
+                record == null
+                        ? "the task's thread has not finished its step"
+                        : "the call for " + record + " has not returned",
+                0);
+    }
+
+    private void logChange(long nowMs) {
+        Stall current = stall;
+        if (current == null && loggedCause != null) {
+            LOGGER.info("Task {} is no longer stalled on this worker", partition);
+            loggedCause = null;
+        } else if (current != null && current.isSignificant() && current.cause() != loggedCause && nowMs >= nextLogMs) {
+            LOGGER.warn(
+                    "Task {} has not advanced for {} ms: {}: {}",
+                    partition,
+                    current.durationMs(),
+                    current.cause(),
+                    current.detail());
+            loggedCause = current.cause();
+            nextLogMs = nowMs + context.settings().progressTimeoutMs();
+        }
+    }
+}
