@@ -10,6 +10,7 @@
  * - There is no placement: any session can claim, fence and release at any time.
  * - Commit markers are written after the commit decision, one partition per step.
  *   A fence can return before they are written.
+ * - A fence is one step: the replication of its abort. fence.pml checks the requests behind it.
  */
 #ifndef TASK_COUNT
 #define TASK_COUNT 1
@@ -49,6 +50,7 @@ byte claim_count;
 byte claim_session[MAX_CLAIMS], claim_task[MAX_CLAIMS];
 bool claim_is_live[MAX_CLAIMS];
 bool is_fenced[SESSION_COUNT], end_txn_in_flight[SESSION_COUNT], commit_response[SESSION_COUNT];
+bool has_unreplicated_abort[SESSION_COUNT];  /* A coordinator has loaded it, and describes it. */
 byte open_output_input[SLOT_COUNT];  /* Input number of the output in the open transaction. */
 byte open_record[SLOT_COUNT], open_claim[SLOT_COUNT];
 #ifdef TRANSACTION_VERSION_1
@@ -96,7 +98,7 @@ hidden byte i, j, k, limit;
 #define MUST_FENCE(s, t) (claim_is_live[cursor[X]] && claim_task[cursor[X]] == t && claim_session[cursor[X]] != s)
 
 inline fence_session(target) {
-  is_fenced[target] = true;
+  is_fenced[target] = true; has_unreplicated_abort[target] = false;
   end_txn_in_flight[target] = false;
   for (k : 0 .. LAST_TASK) {
     if
@@ -189,6 +191,8 @@ inline run_task_step(s, t) {
        :: MUST_FENCE(s, t) ->
 #ifdef NO_FENCE
           skip
+#elif defined(TRUST_DESCRIBED_ABORT)
+          if :: has_unreplicated_abort[claim_session[cursor[X]]] :: else -> fence_session(claim_session[cursor[X]]) fi
 #else
           fence_session(claim_session[cursor[X]])
 #endif
@@ -319,7 +323,7 @@ active [SESSION_COUNT] proctype run_session() {
 
 inline run_coordinator_step(s) {
   if
-  :: d_step { end_txn_in_flight[s] ->
+  :: d_step { end_txn_in_flight[s] && !has_unreplicated_abort[s] ->
        decide_commit(s); end_txn_in_flight[s] = false;
 #ifdef TRANSACTION_VERSION_1
        duplicate_end_txn[s] = true;
@@ -329,6 +333,8 @@ inline run_coordinator_step(s) {
   /* Version 1 keeps the epoch across transactions, so a delayed EndTxn matches the next one. */
   :: d_step { duplicate_end_txn[s] && !is_fenced[s] && open_output_input[SLOT(s, 0)] != 0 -> decide_commit(s); duplicate_end_txn[s] = false }
 #endif
+  /* One election exposes an unreplicated abort, and the next one loses it. One session bounds the state count. */
+  :: d_step { s == 0 && s < started_count && !is_fenced[s] -> has_unreplicated_abort[s] = !has_unreplicated_abort[s] }
   /* Transaction timeout or a delayed fence request. */
   :: d_step { s < started_count && !is_fenced[s] -> fence_session(s); skip }
   fi
