@@ -4,8 +4,10 @@ import dev.attest.log.Log;
 import dev.attest.runtime.Backoff;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -29,6 +31,7 @@ public final class Committer implements AutoCloseable {
     private final CommitListener listener;
     private final Backoff sessionBackoff = new Backoff(50, 1_000);
     private final Set<Participant> staged = new LinkedHashSet<>();
+    private final TransactionSizeLimit sizeLimit;
     private @Nullable Session session;
     private @Nullable Transaction transaction;
     private @Nullable CompletableFuture<?> preparation;
@@ -39,6 +42,12 @@ public final class Committer implements AutoCloseable {
     private long lastFailureMs;
     private long acknowledgedBatchCount;
     private boolean isRetry;
+    private long transactionBytes;
+    private long throttledMsAtStart;
+    private long throttledMs;
+
+    /** Why the last session ended, until a transaction commits. */
+    private @Nullable String lastEndReason;
 
     public Committer(
             Log log,
@@ -53,6 +62,7 @@ public final class Committer implements AutoCloseable {
         this.scheduling = scheduling;
         this.random = random;
         this.listener = listener;
+        sizeLimit = new TransactionSizeLimit(settings.writeBufferBytes());
         expectedTasks = new ExpectedTasks(scheduling);
     }
 
@@ -91,12 +101,30 @@ public final class Committer implements AutoCloseable {
 
     /** Returns whether tasks must stop staging until the next transaction has started. */
     public boolean isFull() {
-        return stagedBytes >= settings.writeBufferBytes();
+        return stagedBytes >= sizeLimit.getLimitBytes();
     }
 
     /** Returns the start of the oldest commit attempt since the last success or progress, or {@link Long#MAX_VALUE}. */
     public long getStalledSinceMs() {
         return stalledSinceMs;
+    }
+
+    /** Returns why the thread's work is not committed yet, or null if it has a session and no commit is pending. */
+    public @Nullable Stall getStall(long nowMs) {
+        if (stalledSinceMs == Long.MAX_VALUE && getReadySession() != null) {
+            return null;
+        }
+        String detail = Objects.requireNonNullElse(
+                session == null ? null : session.getWaitReason(), "waiting for the next commit");
+        return new Stall(
+                session != null && session.isThrottled() ? Stall.Cause.THROTTLED : Stall.Cause.COMMIT_PENDING,
+                lastEndReason == null ? detail : detail + "; the previous session ended: " + lastEndReason,
+                nowMs - Math.min(nowMs, stalledSinceMs));
+    }
+
+    /** Returns the total delay that Kafka's quotas have demanded for finished transactions. */
+    public long getThrottledMs() {
+        return throttledMs;
     }
 
     /** Ends the stall of a thread that has lost all its tasks, and so has no commit that could end it. */
@@ -135,7 +163,11 @@ public final class Committer implements AutoCloseable {
         String failure = transaction.finish(listener, scheduling.getNowMs());
         transaction = null;
         isRetry = failure != null;
+        long throttleMs = current.getThrottledMs() - throttledMsAtStart;
+        throttledMs += throttleMs;
+        sizeLimit.recordTransaction(transactionBytes, throttleMs, failure == null);
         if (failure == null) {
+            lastEndReason = null;
             stalledSinceMs = Long.MAX_VALUE;
         } else {
             current.end("a transaction failed: " + failure);
@@ -177,6 +209,8 @@ public final class Committer implements AutoCloseable {
         preparation = null;
         expectedTasks.clear();
         nextCommitMs = deferral.scheduleNextCommit();
+        transactionBytes = stagedBytes;
+        throttledMsAtStart = current.getThrottledMs();
         transaction = Transaction.start(staged, current, scheduling);
         staged.clear();
         stagedBytes = 0;
@@ -208,6 +242,7 @@ public final class Committer implements AutoCloseable {
     private void discardSession(Session ended, String reason) {
         LOGGER.warn("Session {} ended; its tasks are verified again: {}", ended.getId(), reason);
         listener.onSessionEnd(ended.getId(), reason);
+        lastEndReason = reason;
         session = null;
         transaction = null;
         preparation = null;

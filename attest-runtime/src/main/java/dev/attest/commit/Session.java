@@ -63,6 +63,24 @@ public final class Session {
         return writer.join().getAcknowledgedBatchCount();
     }
 
+    /** Requires a ready session. */
+    long getThrottledMs() {
+        return writer.join().getThrottledMs();
+    }
+
+    boolean isThrottled() {
+        return isReady() && writer.join().isThrottled();
+    }
+
+    /** Returns what the session waits for, or null. */
+    @Nullable
+    String getWaitReason() {
+        if (!writer.isDone()) {
+            return "waiting for the transaction coordinator to start a session";
+        }
+        return isReady() ? writer.join().getWaitReason() : null;
+    }
+
     /** Commits one transaction on a ready session. After a failure the caller ends the session. */
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {

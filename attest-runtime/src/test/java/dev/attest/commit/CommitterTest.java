@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.log.Log;
 import dev.attest.log.TransactionWriter;
+import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommittedRecord;
 import java.lang.reflect.Proxy;
@@ -86,6 +87,21 @@ class CommitterTest {
         assertThat(thread.committer.getStalledSinceMs()).isBetween(7_000L, 7_000 + INTERVAL_MS);
     }
 
+    @Test
+    void stallNamesTheWaitAndThePreviousFailure() {
+        thread.runSteps(1_000);
+        assertThat(thread.committer.getStall(thread.nowMs)).isNull();
+        thread.hasShare = true;
+        thread.runSteps(1_000);
+        thread.commit.completeExceptionally(new IllegalStateException("refused"));
+        thread.runSteps(1_000);
+        Stall stall = thread.committer.getStall(thread.nowMs);
+        assertThat(stall.cause()).isEqualTo(Stall.Cause.COMMIT_PENDING);
+        assertThat(stall.detail()).contains("writing to output-0", "refused");
+        thread.isThrottled = true;
+        assertThat(thread.committer.getStall(thread.nowMs).cause()).isEqualTo(Stall.Cause.THROTTLED);
+    }
+
     /** A thread with one task, which steps only when it was scheduled or woken. Each fetch takes 1 ms to process. */
     private static final class FakeThread extends FakeHost implements TransactionWriter, Participant {
         private static final long PERIODIC_FETCH_INTERVAL_MS = 25;
@@ -106,6 +122,7 @@ class CommitterTest {
         long writerDelayMs = 10;
         long fetchLatencyMs = 2;
         boolean hasShare;
+        boolean isThrottled;
         boolean isAcquiring;
         CompletableFuture<long[]> commit;
         private long acknowledgedBatchCount;
@@ -178,6 +195,16 @@ class CommitterTest {
         @Override
         public long getAcknowledgedBatchCount() {
             return acknowledgedBatchCount;
+        }
+
+        @Override
+        public String getWaitReason() {
+            return "writing to output-0";
+        }
+
+        @Override
+        public boolean isThrottled() {
+            return isThrottled;
         }
 
         void acknowledgeBatch() {

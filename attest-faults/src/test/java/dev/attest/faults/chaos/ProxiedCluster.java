@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Brokers that advertise the ports of a proxy. Clients and replication go through it; the controller quorum does not. */
-record ProxiedCluster(LocalCluster cluster, KafkaProxy proxy) implements AutoCloseable {
-    static ProxiedCluster start(Path directory, int brokerCount, BrokerOptions options) {
+public record ProxiedCluster(LocalCluster cluster, KafkaProxy proxy) implements AutoCloseable {
+    public static ProxiedCluster start(Path directory, int brokerCount, BrokerOptions options) {
         // A broker's ID is the last digit of its proxy port.
         int portPrefix = FreePorts.choosePortPrefix();
         List<Integer> brokerPorts =

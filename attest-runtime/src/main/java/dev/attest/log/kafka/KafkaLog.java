@@ -245,7 +245,6 @@ public final class KafkaLog implements Log {
             MarkerGuard guard = new MarkerGuard(
                     requests,
                     coordinators,
-                    settings.createAdminSettings("marker"),
                     partitions,
                     id -> topics.findSessionId(id).isPresent(),
                     task -> Futures.createThread("marker", task));

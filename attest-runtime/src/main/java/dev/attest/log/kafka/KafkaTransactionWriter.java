@@ -2,6 +2,7 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerGuard;
+import dev.attest.log.kafka.marker.MarkerWait;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +39,13 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private volatile @Nullable Thread thread;
 
     private volatile @Nullable TransactionalProducer producer;
+    private volatile @Nullable MarkerWait markerWait;
 
     // Only the executor's thread uses the remaining fields.
     private @Nullable Future<?> timer;
-    private Map<TopicPartition, Long> previousOffsets = Map.of();
+    private Map<TopicPartition, TransactionalProducer.WrittenRange> previousOffsets = Map.of();
     private boolean hasConfirmedMarkers;
     private long previousEndNanos;
-    private long transactionCount;
 
     /** {@code guardSource} returns null while no broker skips markers. */
     KafkaTransactionWriter(Supplier<@Nullable MarkerGuard> guardSource, Consumer<Client> onClose) {
@@ -81,6 +81,23 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     }
 
     @Override
+    public @Nullable String getWaitReason() {
+        MarkerWait wait = markerWait;
+        String reason = wait == null ? null : wait.getWaitReason();
+        return reason != null ? reason : Objects.requireNonNull(producer).getWaitReason();
+    }
+
+    @Override
+    public boolean isThrottled() {
+        return Objects.requireNonNull(producer).isThrottled();
+    }
+
+    @Override
+    public long getThrottledMs() {
+        return Objects.requireNonNull(producer).getThrottledMs();
+    }
+
+    @Override
     public synchronized void close() {
         if (!executor.isShutdown()) {
             executor.execute(this::closeProducer);
@@ -106,7 +123,6 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         previousOffsets = offsets.partitionOffsets();
         hasConfirmedMarkers = false;
         previousEndNanos = System.nanoTime();
-        transactionCount++;
         // Beginning early costs a request, and a marker for each partition that is added in vain.
         if (idleMs < getMaxIdleMs()
                 && 20 * producer.getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
@@ -136,11 +152,11 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         }
         MarkerGuard guard = guardSource.get();
         if (guard != null && !hasConfirmedMarkers) {
-            guard.waitForMarkers(previousOffsets);
+            MarkerWait wait = Objects.requireNonNullElseGet(markerWait, guard::createWait);
+            markerWait = wait;
+            TransactionalProducer current = Objects.requireNonNull(producer);
+            wait.waitForMarkers(current.getProducerId(), previousOffsets, current.getDeliveryTimeoutMs());
             hasConfirmedMarkers = true;
-            if (transactionCount >= MarkerGuard.MAX_TRANSACTIONS_PER_SESSION) {
-                throw new KafkaException("the session has used up its producer epochs, which is routine");
-            }
         }
     }
 

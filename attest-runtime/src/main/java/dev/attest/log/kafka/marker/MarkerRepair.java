@@ -3,33 +3,30 @@ package dev.attest.log.kafka.marker;
 import dev.attest.log.fence.DurableState;
 import dev.attest.log.fence.TransactionCoordinator;
 import dev.attest.log.fence.TransactionCoordinator.Description;
-import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.marker.OpenTransactionLookup.OpenTransaction;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
-import java.io.IOException;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
-import org.apache.kafka.clients.admin.DescribeProducersResult;
-import org.apache.kafka.clients.admin.ListTransactionsOptions;
-import org.apache.kafka.clients.admin.ProducerState;
-import org.apache.kafka.clients.admin.TransactionListing;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
@@ -40,32 +37,24 @@ import org.slf4j.LoggerFactory;
 final class MarkerRepair implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(MarkerRepair.class);
     private static final long MIN_OPEN_TIME_MS = 1_000;
-    private static final int DESCRIBE_TIMEOUT_MS = 3_000;
-
-    /** The admin client's own timeouts use the wall clock. */
-    private static final long ADMIN_TIMEOUT_MS = 30_000;
+    private static final RequestLoop.Policy POLICY =
+            new RequestLoop.Policy(/* connectionIndex= */ 7, /* timeoutMs= */ 3_000, /* isRepeatable= */ true);
 
     /** Every worker scans every partition, so a larger application scans less often. */
     private static final long SCAN_INTERVAL_MS_PER_PARTITION = 10;
 
-    private record OpenTransaction(
-            TopicPartition partition, long startOffset, long producerId, int producerEpoch, int coordinatorEpoch) {}
-
-    private final Admin admin;
+    private final RequestLoop loop;
     private final CoordinatorPool coordinators;
-    private final AdminClientConfig config;
     private final List<TopicPartition> partitions;
     private final Predicate<String> isSession;
 
     MarkerRepair(
-            Admin admin,
+            RequestLoop loop,
             CoordinatorPool coordinators,
-            AdminClientConfig config,
             List<TopicPartition> partitions,
             Predicate<String> isSession) {
-        this.admin = admin;
+        this.loop = loop;
         this.coordinators = coordinators;
-        this.config = config;
         this.partitions = partitions;
         this.isSession = isSession;
     }
@@ -80,7 +69,7 @@ final class MarkerRepair implements Runnable {
                 for (OpenTransaction transaction : retainOpen(open)) {
                     try {
                         repairMarker(transaction);
-                    } catch (ExecutionException | IOException | TimeoutException | RuntimeException e) {
+                    } catch (ExecutionException | RuntimeException e) {
                         LOG.warn(
                                 "Cannot check or write the marker of {}; retrying later: {}",
                                 transaction,
@@ -94,16 +83,8 @@ final class MarkerRepair implements Runnable {
         }
     }
 
-    private void repairMarker(OpenTransaction transaction)
-            throws ExecutionException, InterruptedException, IOException, TimeoutException {
-        ListTransactionsOptions filter =
-                new ListTransactionsOptions().filterProducerIds(List.of(transaction.producerId()));
-        for (TransactionListing listing :
-                admin.listTransactions(filter).all().get(ADMIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
-            String id = listing.transactionalId();
-            if (!isSession.test(id)) {
-                continue;
-            }
+    private void repairMarker(OpenTransaction transaction) throws ExecutionException, InterruptedException {
+        for (String id : findSessions(transaction.producerId())) {
             Description session = coordinators
                     .runOperation(id, MarkerRepair::findDurableEnd)
                     .get()
@@ -129,6 +110,37 @@ final class MarkerRepair implements Runnable {
         }
     }
 
+    /** Omits the brokers that cannot list their transactions now. */
+    private Set<String> findSessions(long producerId) throws ExecutionException, InterruptedException {
+        MetadataResponse metadata = loop.call(
+                        Route.ANY_BROKER,
+                        POLICY,
+                        new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
+                        MetadataResponse.class::cast)
+                .get();
+        var request = new ListTransactionsRequest.Builder(
+                new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId)));
+        var listings = metadata.brokers().stream()
+                .map(broker -> loop.call(
+                                connections -> broker,
+                                POLICY,
+                                request,
+                                response -> ((ListTransactionsResponse) response)
+                                        .data()
+                                        .transactionStates())
+                        .exceptionally(error -> {
+                            LOG.warn("Cannot list the transactions of broker {}: {}", broker.id(), error.toString());
+                            return List.of();
+                        }))
+                .toList();
+        Set<String> ids = new TreeSet<>();
+        for (var listing : listings) {
+            listing.get().forEach(state -> ids.add(state.transactionalId()));
+        }
+        ids.removeIf(isSession.negate());
+        return ids;
+    }
+
     /** Gives the session's state if its last transaction has ended there durably. A marker cannot be withdrawn. */
     static CompletableFuture<Optional<Description>> findDurableEnd(TransactionCoordinator coordinator) {
         return coordinator
@@ -144,15 +156,8 @@ final class MarkerRepair implements Runnable {
      * transaction. Until then, writing it twice is harmless.
      */
     private void writeMarker(OpenTransaction transaction, TransactionOutcome outcome)
-            throws ExecutionException, InterruptedException, IOException, TimeoutException {
+            throws ExecutionException, InterruptedException {
         TopicPartition partition = transaction.partition();
-        Node leader = Objects.requireNonNull(admin.describeTopics(List.of(partition.topic()))
-                        .allTopicNames()
-                        .get(ADMIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                        .get(partition.topic()))
-                .partitions()
-                .get(partition.partition())
-                .leader();
         TxnMarkerEntry marker = new TxnMarkerEntry(
                 transaction.producerId(),
                 (short) transaction.producerEpoch(),
@@ -160,16 +165,14 @@ final class MarkerRepair implements Runnable {
                 TransactionResult.forId(outcome == TransactionOutcome.COMMITTED),
                 List.of(partition),
                 /* transactionVersion= */ (short) 0);
-        try (BrokerConnections connections = new BrokerConnections(config, BrokerConnections.MAX_CONNECT_TIMEOUT_MS)) {
-            for (Errors error : connections
-                    .call(leader == null ? -1 : leader.id(), new WriteTxnMarkersRequest.Builder(List.of(marker)))
-                    .errorCounts()
-                    .keySet()) {
-                if (error == Errors.CLUSTER_AUTHORIZATION_FAILED) {
-                    throw error.exception("Writing a marker needs the ACL Alter on the cluster");
-                }
-                error.maybeThrow();
+        try {
+            loop.execute(new Route.Leader(partition), POLICY, new WriteTxnMarkersRequest.Builder(List.of(marker)))
+                    .get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof ClusterAuthorizationException) {
+                throw new ClusterAuthorizationException("Writing a marker needs the ACL Alter on the cluster", e);
             }
+            throw e;
         }
         LOG.warn("Wrote the marker that the coordinator skipped: {} is {}", transaction, outcome);
     }
@@ -184,26 +187,16 @@ final class MarkerRepair implements Runnable {
     /** Omits the partitions that cannot be described now. */
     private Set<OpenTransaction> listOpenTransactions(Collection<TopicPartition> selected) throws InterruptedException {
         Set<OpenTransaction> open = new HashSet<>();
-        DescribeProducersResult result =
-                admin.describeProducers(selected, new DescribeProducersOptions().timeoutMs(DESCRIBE_TIMEOUT_MS));
-        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ADMIN_TIMEOUT_MS);
+        Map<TopicPartition, CompletableFuture<List<OpenTransaction>>> lookups = new HashMap<>();
+        selected.forEach(partition -> lookups.put(
+                partition, loop.call(new Route.Leader(partition), POLICY, OpenTransactionLookup.INSTANCE, partition)));
         Set<String> deniedTopics = new TreeSet<>();
-        for (TopicPartition partition : selected) {
+        for (var lookup : lookups.entrySet()) {
             try {
-                for (ProducerState producer : result.partitionResult(partition)
-                        .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-                        .activeProducers()) {
-                    producer.currentTransactionStartOffset()
-                            .ifPresent(startOffset -> open.add(new OpenTransaction(
-                                    partition,
-                                    startOffset,
-                                    producer.producerId(),
-                                    producer.producerEpoch(),
-                                    producer.coordinatorEpoch().orElse(0))));
-                }
-            } catch (ExecutionException | TimeoutException e) {
+                open.addAll(lookup.getValue().get());
+            } catch (ExecutionException e) {
                 if (e.getCause() instanceof AuthorizationException) {
-                    deniedTopics.add(partition.topic());
+                    deniedTopics.add(lookup.getKey().topic());
                 }
             }
         }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a transaction's batches to all their leaders in parallel, until each is acknowledged by all in-sync replicas. */
 final class BatchSender {
@@ -32,17 +34,21 @@ final class BatchSender {
 
     private static final long POLL_TIMEOUT_MS = 50;
 
-    private record Exchange(Map<TopicIndex, PartitionWrite> writes, ClientResponse response) {}
+    private record Exchange(Map<TopicIndex, PartitionWrite> writes, long requestBytes, ClientResponse response) {}
 
     private final BrokerConnections connections;
     private final ProducerConfig config;
+    private final ProducerThrottle throttle;
     private final RetryTimer retries;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
     private final AtomicLong acknowledgedBatchCount = new AtomicLong();
     private int timeoutCount;
-    private String lastError = "";
+    private long acknowledgedBytes;
+    private volatile String lastError = "";
+    private volatile @Nullable TopicPartition pendingPartition;
 
-    BatchSender(BrokerConnections connections, ProducerConfig config) {
+    BatchSender(BrokerConnections connections, ProducerConfig config, ProducerThrottle throttle) {
+        this.throttle = throttle;
         this.connections = connections;
         this.config = config;
         retries = new RetryTimer(config);
@@ -52,14 +58,23 @@ final class BatchSender {
         return acknowledgedBatchCount.get();
     }
 
+    /** Returns what {@link #sendAll} waits for, or null. Thread-safe. */
+    @Nullable
+    String getWaitReason() {
+        TopicPartition partition = pendingPartition;
+        return partition == null ? null : "writing to " + partition + ": " + lastError;
+    }
+
     /** Blocks until all {@code writes} are complete. After an exception, any of their batches can be in the log. */
     void sendAll(Collection<PartitionWrite> writes) throws InterruptedException {
         List<PartitionWrite> pending = new ArrayList<>(writes);
         long startMs = BrokerConnections.getNowMs();
         retries.reset();
         timeoutCount = 0;
-        lastError = "no connection to its leader";
+        lastError = "no connection to its leader, or no response yet";
+        acknowledgedBytes = 0;
         while (!pending.isEmpty()) {
+            pendingPartition = pending.get(0).partition;
             long elapsedMs = BrokerConnections.getNowMs() - startMs;
             if (elapsedMs > config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)) {
                 throw new TimeoutException(
@@ -70,10 +85,32 @@ final class BatchSender {
                 sendRequests(pending);
             }
             connections.poll(backoffMs > 0 ? backoffMs : POLL_TIMEOUT_MS);
+            long previousThrottledMs = throttle.getTotalMs();
             for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
                 handleResponse(exchange);
             }
             pending.removeIf(PartitionWrite::isComplete);
+            if (throttle.getTotalMs() > previousThrottledMs) {
+                requireTimelyEnd(pending, elapsedMs);
+            }
+        }
+        pendingPartition = null;
+    }
+
+    /** Ends a transaction that would time out at the throttled rate, before it uses more of the quota. */
+    private void requireTimelyEnd(List<PartitionWrite> pending, long elapsedMs) {
+        long unsentBytes =
+                pending.stream().mapToLong(PartitionWrite::getUnsentBytes).sum();
+        if (unsentBytes == 0 || acknowledgedBytes == 0) {
+            return;
+        }
+        long expectedMs =
+                (elapsedMs + throttle.getRemainingMs()) * (acknowledgedBytes + unsentBytes) / acknowledgedBytes;
+        int timeoutMs = config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+        if (expectedMs > timeoutMs) {
+            throw new TimeoutException("throttled by a Kafka quota for " + throttle.getRemainingMs() + " ms after "
+                    + acknowledgedBytes + " bytes, so another " + unsentBytes
+                    + " bytes would exceed transaction.timeout.ms (" + timeoutMs + ")");
         }
     }
 
@@ -103,12 +140,15 @@ final class BatchSender {
                 .setAcks((short) -1)
                 .setTimeoutMs(timeoutMs);
         Map<TopicIndex, PartitionWrite> writes = new HashMap<>();
-        long remainingBytes = config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
+        long limitBytes =
+                Math.min(config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG), throttle.getRequestLimitBytes());
+        long totalBytes = 0;
         for (PartitionWrite write : candidates) {
-            remainingBytes -= write.getNextBatch().records().sizeInBytes();
-            if (remainingBytes < 0 && !writes.isEmpty()) {
+            int batchBytes = write.getNextBatch().records().sizeInBytes();
+            if (totalBytes + batchBytes > limitBytes && !writes.isEmpty()) {
                 break;
             }
+            totalBytes += batchBytes;
             Uuid topicId = connections.getTopicId(write.partition.topic());
             TopicProduceData topic = request.topicData().find(write.partition.topic(), topicId);
             if (topic == null) {
@@ -122,11 +162,12 @@ final class BatchSender {
             write.isInFlight = true;
             writes.put(new TopicIndex(topicId, write.partition.partition()), write);
         }
+        long requestBytes = totalBytes;
         connections.send(
                 leader,
                 new ProduceRequest.Builder(MIN_PRODUCE_VERSION, ApiKeys.PRODUCE.latestVersion(), request),
                 timeoutMs,
-                response -> exchanges.add(new Exchange(writes, response)));
+                response -> exchanges.add(new Exchange(writes, requestBytes, response)));
     }
 
     /** A batch that the response does not acknowledge is sent again. */
@@ -138,6 +179,7 @@ final class BatchSender {
             retries.backOff();
             return;
         }
+        throttle.recordResponse(exchange.requestBytes(), response.throttleTimeMs());
         boolean hasError = false;
         for (ProduceResponseData.TopicProduceResponse topic : response.data().responses()) {
             for (ProduceResponseData.PartitionProduceResponse result : topic.partitionResponses()) {
@@ -145,6 +187,7 @@ final class BatchSender {
                         exchange.writes().remove(new TopicIndex(topic.topicId(), result.index())));
                 Errors error = Errors.forCode(result.errorCode());
                 if (error == Errors.NONE) {
+                    acknowledgedBytes += write.getNextBatch().records().sizeInBytes();
                     write.acknowledgeBatch(result.baseOffset());
                     acknowledgedBatchCount.incrementAndGet();
                     continue;

@@ -11,6 +11,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -29,13 +30,24 @@ final class CoordinatorClient {
     private final ProducerConfig config;
     private final String transactionalId;
     private final RetryTimer retries;
+    private final ProducerThrottle throttle;
     private @Nullable Node coordinator;
+    private volatile @Nullable ApiKeys pendingRequest;
+    private volatile String lastError = "";
 
-    CoordinatorClient(BrokerConnections connections, ProducerConfig config) {
+    CoordinatorClient(BrokerConnections connections, ProducerConfig config, ProducerThrottle throttle) {
+        this.throttle = throttle;
         this.connections = connections;
         this.config = config;
         transactionalId = config.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
         retries = new RetryTimer(config);
+    }
+
+    /** Returns what the current call waits for, or null. Thread-safe. */
+    @Nullable
+    String getWaitReason() {
+        ApiKeys request = pendingRequest;
+        return request == null ? null : "sending " + request.name + " to the transaction coordinator: " + lastError;
     }
 
     /** Returns the epoch of the first transaction. Gives up after {@code max.block.ms}. */
@@ -60,7 +72,7 @@ final class CoordinatorClient {
     }
 
     /**
-     * Commits, without a time limit, and returns the epoch of the next transaction. The coordinator recognises a
+     * Commits within {@code delivery.timeout.ms}, and returns the epoch of the next transaction. The coordinator recognises a
      * repeated request by its epoch.
      */
     ProducerEpoch commit(ProducerEpoch transaction) throws InterruptedException {
@@ -69,8 +81,9 @@ final class CoordinatorClient {
                 .setProducerId(transaction.producerId())
                 .setProducerEpoch(transaction.epoch())
                 .setCommitted(true);
-        var response = ((EndTxnResponse)
-                        call(new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true), Long.MAX_VALUE))
+        var response = ((EndTxnResponse) call(
+                        new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true),
+                        config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)))
                 .data();
         if (response.producerId() == RecordBatch.NO_PRODUCER_ID) {
             throw new UnsupportedVersionException("the coordinator does not support transaction.version 2");
@@ -81,19 +94,21 @@ final class CoordinatorClient {
     private AbstractResponse call(AbstractRequest.Builder<?> request, long timeoutMs) throws InterruptedException {
         long startMs = BrokerConnections.getNowMs();
         retries.reset();
+        lastError = "no response yet";
+        pendingRequest = request.apiKey();
+        boolean mayBeAppended = false;
         while (true) {
             try {
                 Node target = coordinator != null ? coordinator : findCoordinator();
                 coordinator = target;
-                AbstractResponse response = connections.call(() -> target, request);
-                for (Errors error : response.errorCounts().keySet()) {
-                    // Another partition of the request has the cause.
-                    if (error != Errors.OPERATION_NOT_ATTEMPTED) {
-                        error.maybeThrow();
-                    }
+                AbstractResponse response = sendRequest(target, request);
+                if (mayBeAppended && request.apiKey() == ApiKeys.END_TXN) {
+                    response = confirmCommit(target, request);
                 }
+                pendingRequest = null;
                 return response;
             } catch (IOException | RetriableException e) {
+                lastError = e.toString();
                 if (BrokerConnections.getNowMs() - startMs > timeoutMs) {
                     throw new TimeoutException(
                             "no answer from the coordinator of " + transactionalId + " within " + timeoutMs + " ms", e);
@@ -101,6 +116,7 @@ final class CoordinatorClient {
                 if (e instanceof ConcurrentTransactionsException) {
                     retries.backOffSlowly();
                 } else {
+                    mayBeAppended = true;
                     coordinator = null;
                     retries.backOff();
                 }
@@ -109,6 +125,33 @@ final class CoordinatorClient {
                 connections.poll(delayMs);
             }
         }
+    }
+
+    /**
+     * A coordinator accepts a repeated commit from its memory, without a write. So the answer is only a description, and
+     * the rule of {@link dev.attest.log.fence.DurableState} applies.
+     */
+    private AbstractResponse confirmCommit(Node target, AbstractRequest.Builder<?> commit)
+            throws IOException, InterruptedException {
+        sendRequest(
+                target,
+                ReplicationProbe.createRequest(
+                        transactionalId, config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG)));
+        return sendRequest(target, commit);
+    }
+
+    private AbstractResponse sendRequest(Node target, AbstractRequest.Builder<?> request)
+            throws IOException, InterruptedException {
+        // A byte quota does not apply to this request, but it mutes the connection that carries the batches.
+        Node connection = BrokerConnections.getConnection(target, throttle.getRemainingMs() > 0 ? 1 : 0);
+        AbstractResponse response = connections.call(() -> connection, request);
+        for (Errors error : response.errorCounts().keySet()) {
+            // Another partition of the request has the cause.
+            if (error != Errors.OPERATION_NOT_ATTEMPTED) {
+                error.maybeThrow();
+            }
+        }
+        return response;
     }
 
     private Node findCoordinator() throws IOException, InterruptedException {

@@ -36,6 +36,13 @@ final class PartitionWrite {
         return unacknowledged.getFirst();
     }
 
+    long getUnsentBytes() {
+        return unacknowledged.stream()
+                .skip(isInFlight ? 1 : 0)
+                .mapToLong(batch -> batch.records().sizeInBytes())
+                .sum();
+    }
+
     void acknowledgeBatch(long baseOffset) {
         if (baseOffset < 0) {
             throw new KafkaException("the leader of " + partition + " acknowledged a batch without its offset");

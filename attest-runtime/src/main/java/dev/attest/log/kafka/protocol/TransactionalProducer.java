@@ -12,9 +12,11 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +25,25 @@ import org.jspecify.annotations.Nullable;
  * unknown, and the caller closes it.
  */
 public final class TransactionalProducer implements AutoCloseable {
-    /**
-     * Where a committed transaction is.
-     *
-     * @param partitionOffsets the offset of its first record in each partition
-     */
+    /** Where a committed transaction is. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    public record Offsets(long[] changelogOffsets, Map<TopicPartition, Long> partitionOffsets) {}
+    public record Offsets(long[] changelogOffsets, Map<TopicPartition, WrittenRange> partitionOffsets) {}
+
+    /** The offsets of a transaction's first and last record in one partition. */
+    public record WrittenRange(long firstOffset, long lastOffset) {}
+
+    /**
+     * At epoch 32,767 the coordinator replaces the producer ID. It then forgets the outcome that the repair of a marker
+     * needs, and Kafka 4.2 leaves the transactional ID unusable if the coordinator moves meanwhile.
+     */
+    public static final int MAX_EPOCH = 32_000;
 
     private final ProducerConfig config;
     private final BatchEncoder encoder;
     private final ToIntFunction<String> batchLimits;
     private final BrokerConnections connections;
     private final CoordinatorClient coordinator;
+    private final ProducerThrottle throttle = new ProducerThrottle();
     private final BatchSender sender;
     private final Set<TopicPartition> addedPartitions = new HashSet<>();
     private @Nullable ProducerEpoch epoch;
@@ -51,8 +59,8 @@ public final class TransactionalProducer implements AutoCloseable {
                 .build());
         this.batchLimits = batchLimits;
         connections = new BrokerConnections(config, BrokerConnections.CONNECT_TIMEOUT_MS);
-        coordinator = new CoordinatorClient(connections, config);
-        sender = new BatchSender(connections, config);
+        coordinator = new CoordinatorClient(connections, config, throttle);
+        sender = new BatchSender(connections, config, throttle);
     }
 
     /** Also loads the metadata of {@code topics} , so that the first commit does not wait for it. */
@@ -74,6 +82,35 @@ public final class TransactionalProducer implements AutoCloseable {
     /** Thread-safe. */
     public long getAcknowledgedBatchCount() {
         return sender.getAcknowledgedBatchCount();
+    }
+
+    /** Returns the limit for each wait of a transaction. */
+    public int getDeliveryTimeoutMs() {
+        return config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG);
+    }
+
+    /** Requires a producer that is between transactions. */
+    public long getProducerId() {
+        return Objects.requireNonNull(epoch).producerId();
+    }
+
+    /** Returns what the current call waits for, or null. Thread-safe. */
+    public @Nullable String getWaitReason() {
+        if (isThrottled()) {
+            return "throttled by a Kafka quota (producer_byte_rate or request_percentage)";
+        }
+        String reason = coordinator.getWaitReason();
+        return reason != null ? reason : sender.getWaitReason();
+    }
+
+    /** Thread-safe. */
+    public boolean isThrottled() {
+        return throttle.getRemainingMs() > 0;
+    }
+
+    /** Thread-safe. */
+    public long getThrottledMs() {
+        return throttle.getTotalMs();
     }
 
     /** Begins the next transaction on {@code partitions}, for {@link #commit} to end. Returns false if none has a leader. */
@@ -102,9 +139,10 @@ public final class TransactionalProducer implements AutoCloseable {
         epoch = coordinator.commit(current);
         replicationNanos = System.nanoTime() - startNanos;
         addedPartitions.clear();
-        Map<TopicPartition, Long> partitionOffsets = new HashMap<>(2 * writes.size());
+        Map<TopicPartition, WrittenRange> partitionOffsets = new HashMap<>(2 * writes.size());
         for (PartitionWrite write : writes.values()) {
-            partitionOffsets.put(write.partition, write.getOffset(0));
+            partitionOffsets.put(
+                    write.partition, new WrittenRange(write.getOffset(0), write.getOffset(write.recordCount - 1)));
         }
         return new Offsets(findLastOffsets(changelogRecords, writes), partitionOffsets);
     }
@@ -114,10 +152,28 @@ public final class TransactionalProducer implements AutoCloseable {
         connections.close();
     }
 
-    private ProducerEpoch takeEpoch() {
+    private ProducerEpoch takeEpoch() throws InterruptedException {
         ProducerEpoch current = Objects.requireNonNull(epoch, "the producer is not initialized, or has failed");
         epoch = null;
+        if (addedPartitions.isEmpty()) {
+            if (current.epoch() >= MAX_EPOCH) {
+                throw new KafkaException("the session has used up its producer epochs, which is routine");
+            }
+            waitForThrottle();
+        }
         return current;
+    }
+
+    /** Precedes a transaction, so that the delay for its predecessor does not count towards its timeout. */
+    private void waitForThrottle() throws InterruptedException {
+        long deadlineMs = BrokerConnections.getNowMs() + getDeliveryTimeoutMs();
+        while (isThrottled()) {
+            long remainingMs = deadlineMs - BrokerConnections.getNowMs();
+            if (remainingMs <= 0) {
+                throw new TimeoutException("delivery.timeout.ms elapsed while " + getWaitReason());
+            }
+            connections.poll(Math.min(remainingMs, throttle.getRemainingMs()));
+        }
     }
 
     private boolean hasSeveralLeaders(Set<TopicPartition> partitions) {

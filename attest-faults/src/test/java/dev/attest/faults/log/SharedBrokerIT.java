@@ -1,0 +1,90 @@
+package dev.attest.faults.log;
+
+import static dev.attest.faults.log.LogFixture.createRecord;
+import static dev.attest.harness.cluster.ClusterAdmin.getResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.process.PaymentsJob;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.Workload;
+import dev.attest.log.Log;
+import dev.attest.log.TransactionWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Other tenants and quotas on a broker whose markers the sessions confirm. */
+class SharedBrokerIT {
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(directory, 1, KafkaFixture.createLatestBrokerOptions());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void removeQuota() {
+        setProducerByteRate(null);
+    }
+
+    @Test
+    void foreignOpenTransactionOnAnOutputBlocksNoCommit() {
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
+            Log log = fixture.openLog();
+            TransactionWriter writer = fixture.waitFor(log.openWriter(UUID.randomUUID()));
+            KafkaProducer<byte[], byte[]> foreign = fixture.createProducer("foreign");
+            foreign.beginTransaction();
+            var unused = foreign.send(createRecord(fixture.getOutput(0), "foreign"));
+            foreign.flush();
+            List.of("1", "2", "3").forEach(value -> fixture.waitFor(fixture.commit(writer, value)));
+            assertThat(getResult(cluster.getAdmin()
+                                    .describeTransactions(List.of("foreign"))
+                                    .description("foreign"))
+                            .state())
+                    .as("the foreign transaction has not timed out")
+                    .isEqualTo(TransactionState.ONGOING);
+            foreign.commitTransaction();
+            assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("foreign", "1", "2", "3");
+        }
+    }
+
+    /** A full write buffer takes longer than the transaction timeout at this rate. */
+    @Test
+    void transactionsShrinkUntilTheyCommitUnderAQuota(@TempDir Path directory) {
+        try (PaymentsJob job = new PaymentsJob(cluster, directory, "quota", 16, Duration.ofDays(7), Workload.DEFAULT)) {
+            job.setProperty("producer.transaction.timeout.ms", 5_000);
+            job.sendEvents(120_000);
+            setProducerByteRate(200_000.0);
+            ChildProcess worker = job.startWorker();
+            job.checkResults();
+            assertThat(worker.readLog().lines().filter(line -> line.contains("its tasks are verified again")))
+                    .hasSizeLessThanOrEqualTo(2)
+                    .allMatch(line -> line.contains("throttled by a Kafka quota"));
+        }
+    }
+
+    private static void setProducerByteRate(Double bytesPerSecond) {
+        ClientQuotaEntity defaultUser = new ClientQuotaEntity(Collections.singletonMap("user", null));
+        var limit = new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond);
+        getResult(cluster.getAdmin()
+                .alterClientQuotas(List.of(new ClientQuotaAlteration(defaultUser, List.of(limit))))
+                .all());
+    }
+}

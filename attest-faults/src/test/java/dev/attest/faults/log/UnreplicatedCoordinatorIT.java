@@ -1,0 +1,212 @@
+package dev.attest.faults.log;
+
+import static dev.attest.harness.cluster.ClusterAdmin.getResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.attest.faults.chaos.ProxiedCluster;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.proxy.ProxyRule;
+import dev.attest.log.Log;
+import dev.attest.log.LogException;
+import dev.attest.log.TransactionWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Moves the transaction coordinator while broker 2, an in-sync replica of its log, cannot fetch. The new coordinator
+ * then reports states that broker 2 lacks. Every election is clean.
+ */
+class UnreplicatedCoordinatorIT {
+    private static final TopicPartition TRANSACTION_LOG = new TopicPartition("__transaction_state", 0);
+    private static final Duration OBSERVATION_TIME = Duration.ofSeconds(4);
+
+    private static ProxiedCluster proxied;
+    private static Admin admin;
+
+    private final UUID sessionId = UUID.randomUUID();
+    private final List<ProxyRule> rules = new ArrayList<>();
+    private KafkaFixture fixture;
+    private Log log;
+    private TransactionWriter writer;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        proxied = ProxiedCluster.start(
+                directory,
+                3,
+                BrokerOptions.createForTests()
+                        .withProperty("transaction.state.log.num.partitions", "1")
+                        .withProperty("num.replica.fetchers", "1")
+                        .withProperty("broker.session.timeout.ms", "60000")
+                        .withProperty("replica.lag.time.max.ms", "600000"));
+        admin = proxied.cluster().getAdmin();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        proxied.close();
+    }
+
+    @BeforeEach
+    void commitFirstTransaction() {
+        fixture = new KafkaFixture(proxied.cluster().getBootstrapServers());
+        getResult(admin.createTopics(Stream.of(fixture.getInput(0), fixture.getOutput(0), fixture.getChangelog(0))
+                        .map(partition -> new NewTopic(partition.topic(), Map.of(0, List.of(0, 1)))
+                                .configs(Map.of("retention.ms", "-1")))
+                        .toList())
+                .all());
+        electCoordinator(0);
+        log = fixture.openLog();
+        writer = fixture.waitFor(log.openWriter(sessionId));
+        fixture.waitFor(fixture.commit(writer, "1"));
+        waitForState(TransactionState.COMPLETE_COMMIT);
+    }
+
+    @AfterEach
+    void closeClients() {
+        rules.forEach(ProxyRule::close);
+        fixture.close();
+    }
+
+    @Test
+    void fenceDoesNotCompleteOnAnAbortThatIsLaterLost() {
+        Log successor = fixture.openLog();
+        blockFollower();
+        long logBytes = getLogBytes(1);
+        CompletableFuture<Void> firstFence = successor.fence(sessionId);
+        fixture.waitUntil(() -> getLogBytes(1) > logBytes);
+        electCoordinator(1);
+        waitForState(TransactionState.PREPARE_ABORT);
+        assertNoSuccess(List.of(firstFence, successor.fence(sessionId)));
+
+        successor.close();
+        electCoordinator(2);
+        rules.forEach(ProxyRule::close);
+        // The abort is lost, so a successor that had started would now have duplicates.
+        fixture.waitFor(fixture.commit(writer, "2"));
+
+        fixture.waitFor(log.fence(sessionId));
+        assertThatThrownBy(() -> fixture.waitFor(fixture.commit(writer, "3"))).isInstanceOf(LogException.class);
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+    }
+
+    @Test
+    void repeatedCommitIsNotConfirmedFromUnreplicatedState() {
+        ProxyRule heldCommit = proxied.proxy()
+                .addRule(ProxyRule.Action.HOLD_REQUEST, request -> request.isTransactional(ApiKeys.END_TXN));
+        CompletableFuture<long[]> commit = fixture.commit(writer, "2");
+        fixture.waitUntil(() -> heldCommit.getMatchCount() > 0);
+        blockFollower();
+        long logBytes = getLogBytes(1);
+        heldCommit.close();
+        fixture.waitUntil(() -> getLogBytes(1) > logBytes);
+        long preparedLogBytes = getLogBytes(0);
+        electCoordinator(1);
+        fixture.waitUntil(() -> getLogBytes(0) > preparedLogBytes);
+        electCoordinator(0);
+        waitForState(TransactionState.COMPLETE_COMMIT);
+        assertNoSuccess(List.of(commit));
+
+        rules.forEach(ProxyRule::close);
+        fixture.waitFor(commit);
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+    }
+
+    @Test
+    void commitWithoutAnAnswerFailsAtTheDeliveryTimeout() {
+        fixture.settings.put("producer.delivery.timeout.ms", 5_000);
+        TransactionWriter limited = fixture.waitFor(fixture.openLog().openWriter(UUID.randomUUID()));
+        rules.add(proxied.proxy()
+                .addRule(ProxyRule.Action.DROP_REQUEST, request -> request.isTransactional(ApiKeys.END_TXN)));
+        assertThatThrownBy(() -> fixture.waitFor(fixture.commit(limited, "2")))
+                .hasMessageContaining("no answer from the coordinator");
+    }
+
+    @Test
+    void concurrentAndRepeatedFencesRaiseTheEpochOnce() {
+        int epoch = describeSession().producerEpoch();
+        for (int round = 0; round < 2; round++) {
+            Stream.generate(() -> log.fence(sessionId)).limit(12).toList().forEach(fixture::waitFor);
+            waitForState(TransactionState.COMPLETE_ABORT);
+        }
+        assertThat(describeSession().producerEpoch()).isEqualTo(epoch + 1);
+    }
+
+    private static void assertNoSuccess(List<CompletableFuture<?>> futures) {
+        await().pollDelay(OBSERVATION_TIME).forever().until(() -> true);
+        assertThat(futures)
+                .as("operations on unreplicated state")
+                .noneMatch(future -> future.isDone() && !future.isCompletedExceptionally());
+    }
+
+    /** Returns once broker 2 has no fetch pending on broker 0. */
+    private void blockFollower() {
+        for (int leaderId : List.of(0, 1)) {
+            rules.add(proxied.proxy()
+                    .addRule(
+                            ProxyRule.Action.DROP_REQUEST,
+                            request -> request.brokerId() == leaderId
+                                    && request.clientId().startsWith("broker-2-fetcher")));
+        }
+        fixture.waitUntil(() -> rules.get(0).getMatchCount() > 0);
+    }
+
+    private void electCoordinator(int brokerId) {
+        List<Integer> replicas = List.of(brokerId, (brokerId + 1) % 3, (brokerId + 2) % 3);
+        getResult(admin.alterPartitionReassignments(
+                        Map.of(TRANSACTION_LOG, Optional.of(new NewPartitionReassignment(replicas))))
+                .all());
+        fixture.waitUntil(() -> {
+            getResult(admin.electLeaders(ElectionType.PREFERRED, Set.of(TRANSACTION_LOG))
+                    .partitions());
+            return getResult(admin.describeTopics(List.of(TRANSACTION_LOG.topic()))
+                                    .allTopicNames())
+                            .get(TRANSACTION_LOG.topic())
+                            .partitions()
+                            .get(0)
+                            .leader()
+                            .id()
+                    == brokerId;
+        });
+    }
+
+    private static long getLogBytes(int brokerId) {
+        return getResult(admin.describeLogDirs(List.of(brokerId)).allDescriptions()).get(brokerId).values().stream()
+                .mapToLong(directory ->
+                        directory.replicaInfos().get(TRANSACTION_LOG).size())
+                .sum();
+    }
+
+    private void waitForState(TransactionState expected) {
+        fixture.waitUntil(() -> describeSession().state() == expected);
+    }
+
+    private TransactionDescription describeSession() {
+        String transactionalId = fixture.topics.getTransactionalId(sessionId);
+        return getResult(admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+    }
+}

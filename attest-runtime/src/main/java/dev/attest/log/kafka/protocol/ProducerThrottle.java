@@ -1,0 +1,41 @@
+package dev.attest.log.kafka.protocol;
+
+/**
+ * What the brokers' quotas demand of one producer. A broker accepts the request that exceeds a quota, and then ignores
+ * the connection for as long as the excess requires. One thread updates it, and any thread may read it.
+ */
+final class ProducerThrottle {
+    /** One large request would be throttled for minutes, and so would the heartbeats that share its quota. */
+    private static final long MIN_REQUEST_LIMIT_BYTES = 1 << 20;
+
+    private volatile long endMs = BrokerConnections.getNowMs();
+    private volatile long totalMs;
+    private long requestLimitBytes = MIN_REQUEST_LIMIT_BYTES;
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writing thread.
+    void recordResponse(long requestBytes, int throttleMs) {
+        if (throttleMs <= 0) {
+            requestLimitBytes = Math.max(requestLimitBytes, 4 * requestBytes);
+            return;
+        }
+        requestLimitBytes = Math.max(MIN_REQUEST_LIMIT_BYTES, requestBytes / 2);
+        long nowMs = BrokerConnections.getNowMs();
+        long newEndMs = Math.max(endMs, nowMs + throttleMs);
+        totalMs += newEndMs - Math.max(endMs, nowMs);
+        endMs = newEndMs;
+    }
+
+    long getRequestLimitBytes() {
+        return requestLimitBytes;
+    }
+
+    /** Returns the time until no broker throttles the producer. */
+    long getRemainingMs() {
+        return Math.max(0, endMs - BrokerConnections.getNowMs());
+    }
+
+    /** Includes the remaining time. */
+    long getTotalMs() {
+        return totalMs;
+    }
+}
