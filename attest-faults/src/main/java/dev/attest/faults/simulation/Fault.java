@@ -22,6 +22,7 @@ enum Fault {
     LOST_MESSAGES(2, true, (faults, machine) -> faults.network().loseMessages(machine)),
     SLOW_NETWORK(1, true, (faults, machine) -> faults.network().delayMessages(machine)),
     LEADER_OUTAGE(2, true, (faults, machine) -> faults.network().removeLeaders()),
+    UNREPLICATED_ABORT(2, true, (faults, machine) -> faults.network().pauseTransactionLog(machine)),
     OPEN_CHANGELOG_TRANSACTION(1, false, (faults, machine) -> faults.network().holdChangelogTransaction()),
     CONTROL_COMPACTION(2, true, (faults, machine) -> faults.network().compactControl()),
     TOMBSTONE_EXPIRY(1, true, (faults, machine) -> faults.network().expireTombstones()),

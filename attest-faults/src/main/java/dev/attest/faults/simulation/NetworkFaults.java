@@ -8,6 +8,7 @@ import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import dev.attest.worker.WorkerStatus;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,28 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
                     partition.beginOutage();
                     schedule.undoLater(partition::endOutage);
                 }
+            }
+        });
+    }
+
+    /**
+     * Moves the transaction coordinator while its log is not replicated. One worker meanwhile seems dead and does not
+     * see its replacement, so its fence can be lost.
+     */
+    void pauseTransactionLog(Machine machine) {
+        SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
+        transactionLog.pauseFollower();
+        for (int index = 0; index < 8; index++) {
+            schedule.injectLater(schedule.drawDurationMs(), transactionLog::moveCoordinator);
+        }
+        WorkerProcess process = machine.getProcess();
+        if (process != null) {
+            process.getConnection().setPaused(true);
+        }
+        schedule.undoLater(() -> {
+            transactionLog.resumeFollower(getScheduler().drawChance(0.7));
+            if (process != null) {
+                process.getConnection().setPaused(false);
             }
         });
     }
