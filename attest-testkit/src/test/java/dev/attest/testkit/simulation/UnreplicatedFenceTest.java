@@ -39,6 +39,29 @@ class UnreplicatedFenceTest {
         assertThat(List.of(fencedCount, survivorCount)).allMatch(count -> count > SEED_COUNT / 20);
     }
 
+    @Test
+    void abortThatIsAcceptedAsARetryOfAnUnreplicatedOneDoesNotCount() {
+        Scheduler scheduler = new Scheduler(1);
+        SimulatedCluster cluster = new SimulatedCluster(scheduler);
+        var unusedWriter = cluster.connect().openWriter(SESSION_ID);
+        scheduler.runFor(100);
+        cluster.getTransactionLog().pauseFollower();
+        SimulatedLog pausedLog = cluster.connect();
+        CompletableFuture<Void> lateFence = pausedLog.fence(SESSION_ID);
+        pausedLog.getConnection().setPaused(true);
+        scheduler.runFor(100);
+        var unusedFence = cluster.connect().fence(SESSION_ID);
+        scheduler.runFor(100);
+        cluster.getTransactionLog().moveCoordinator();
+        cluster.getTransactionLog().moveCoordinator();
+        pausedLog.getConnection().setPaused(false);
+        scheduler.runFor(500);
+        assertThat(lateFence).isNotDone();
+        cluster.getTransactionLog().resumeFollower(/* isElected= */ false);
+        scheduler.runFor(500);
+        assertThat(lateFence).isCompleted();
+    }
+
     /** Returns whether a fence completed before its process ended. */
     private static boolean runFences(Scheduler scheduler, SimulatedCluster cluster) {
         SimulatedTransactionLog transactionLog = cluster.getTransactionLog();
