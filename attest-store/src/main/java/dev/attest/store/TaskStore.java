@@ -29,6 +29,12 @@ public interface TaskStore extends AutoCloseable {
     /** The role is {@link CopyRole#STANDBY} at first. */
     void setRole(CopyRole role);
 
+    /**
+     * Sets the format of the commits that are sealed from now on, unless their parent has a newer one. It is
+     * {@link FormatVersion#V1} at first, and can rise while a write buffer is open.
+     */
+    void setMinFormatVersion(FormatVersion version);
+
     /** Returns whether lookups run at full speed. After opening, they read filters from disk until those are loaded. */
     boolean isWarm();
 

@@ -114,6 +114,11 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public void setMinFormatVersion(FormatVersion version) {
+        // Only version 1 has an encoder yet.
+    }
+
+    @Override
     public boolean isWarm() {
         return state.getStores().stream().allMatch(store -> store.table().isWarm());
     }
