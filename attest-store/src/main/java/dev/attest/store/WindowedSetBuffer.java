@@ -8,6 +8,9 @@ public interface WindowedSetBuffer extends WindowedSetReader {
      */
     void prefetch(byte[] key, byte[] member);
 
-    /** Adds the pair. {@code stampSeconds} is at most the stream time of the commit, and can be older for an import. */
+    /**
+     * Adds an entry, which is stored until {@code stampSeconds} expires, also if the pair has another one. The stamp can be
+     * before or after the stream time.
+     */
     void add(byte[] key, byte[] member, long stampSeconds);
 }

@@ -15,6 +15,9 @@ public interface WriteBuffer extends StateReader {
     @Override
     WindowedSetBuffer getWindowedSet(String name);
 
+    /** Makes the later commits expire the windowed set {@code name} as of {@code timeMs}, instead of their stream time. */
+    void setExpiryTimeMs(String name, long timeMs);
+
     /** Returns the heap size of the open layer. */
     long getOpenBytes();
 

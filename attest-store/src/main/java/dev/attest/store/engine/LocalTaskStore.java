@@ -6,6 +6,7 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;

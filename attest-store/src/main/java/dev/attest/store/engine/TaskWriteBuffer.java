@@ -88,6 +88,11 @@ final class TaskWriteBuffer implements WriteBuffer {
     }
 
     @Override
+    public void setExpiryTimeMs(String name, long timeMs) {
+        ((WindowedSetTable) getTable(name)).setExpiryTimeMs(timeMs);
+    }
+
+    @Override
     public long getOpenBytes() {
         long byteCount = 0;
         for (TaskState.Store store : stores.values()) {

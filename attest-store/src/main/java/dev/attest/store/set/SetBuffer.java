@@ -2,6 +2,7 @@ package dev.attest.store.set;
 
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.io.ByteWriter;
+import java.util.OptionalLong;
 
 /** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
 final class SetBuffer implements WindowedSetBuffer {
@@ -25,6 +26,7 @@ final class SetBuffer implements WindowedSetBuffer {
     /** Up to this index, announced pairs have their newest stamp below the memtable. */
     private int probedCount;
 
+    private OptionalLong expiryTimeMs = OptionalLong.empty();
     private boolean hasLookups;
     private boolean isDropped;
 
@@ -86,6 +88,10 @@ final class SetBuffer implements WindowedSetBuffer {
         }
     }
 
+    void setExpiryTimeMs(long timeMs) {
+        expiryTimeMs = OptionalLong.of(timeMs);
+    }
+
     /** Makes later reads and writes throw. */
     void drop() {
         isDropped = true;
@@ -102,7 +108,7 @@ final class SetBuffer implements WindowedSetBuffer {
         EntryLog entries = memtable.sealLayer();
         state = new SetState(
                 state.inserted().plus(entries.getTally()),
-                state.getMinLiveStamp(streamTimeMs / 1000, windowSeconds),
+                state.getMinLiveStamp(expiryTimeMs.orElse(streamTimeMs) / 1000, windowSeconds),
                 windowSeconds);
         SectionCodec.writeSection(state, entries, section);
         if (cursor == announced.getSize()) {

@@ -117,6 +117,11 @@ final class SetTable implements WindowedSetTable {
     }
 
     @Override
+    public void setExpiryTimeMs(long timeMs) {
+        getBuffer().setExpiryTimeMs(timeMs);
+    }
+
+    @Override
     public long getOpenBytes() {
         return memtable.getOpenBytes();
     }

@@ -11,4 +11,7 @@ public interface WindowedSetTable extends Table {
 
     /** Returns the view of the last applied commit. */
     WindowedSetReader getCommittedReader();
+
+    /** Makes the later commits of the open buffer expire entries as of {@code timeMs}. */
+    void setExpiryTimeMs(long timeMs);
 }
