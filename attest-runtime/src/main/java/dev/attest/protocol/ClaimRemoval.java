@@ -35,6 +35,12 @@ public final class ClaimRemoval {
         return new ClaimRemoval(claim, context, scheduling);
     }
 
+    /** Names the session and the last error of its fence. */
+    String describeFence() {
+        String failure = fence == null ? null : fence.getLastFailure();
+        return "the fence of session " + claim.sessionId() + (failure == null ? "" : " (" + failure + ")");
+    }
+
     /** Advances the removal and returns whether the claim can no longer commit. */
     boolean pollFence() {
         if (fence != null && !fence.poll()) {

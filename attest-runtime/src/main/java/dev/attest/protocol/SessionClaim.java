@@ -99,7 +99,7 @@ public final class SessionClaim {
     String describeWait() {
         return earlierClaims == null
                 ? "its claim to be read back from the control topic"
-                : "the fence of an earlier session";
+                : earlierClaims.stream().map(ClaimRemoval::describeFence).collect(Collectors.joining(" and "));
     }
 
     @SuppressWarnings("ReferenceEquality") // The view returns the same instance until the task changes.

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 public final class Request<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Request.class);
     private static final long MAX_BACKOFF_MS = 500;
-    private static final int ATTEMPTS_PER_WARNING = 20;
+    private static final long WARNING_INTERVAL_MS = 5_000;
 
     private final String description;
     private final Supplier<CompletableFuture<T>> call;
@@ -19,13 +19,16 @@ public final class Request<T> {
     private final Backoff backoff = new Backoff(5, MAX_BACKOFF_MS);
     private @Nullable CompletableFuture<T> attempt;
     private long retryAtMs;
+    private long nextWarningMs;
     private int failureCount;
+    private @Nullable String lastFailure;
 
     /** Starts the first attempt. */
     public Request(String description, Scheduling scheduling, Supplier<CompletableFuture<T>> call) {
         this.description = description;
         this.call = call;
         this.scheduling = scheduling;
+        nextWarningMs = scheduling.getNowMs() + WARNING_INTERVAL_MS;
         attempt = scheduling.watch(call.get());
     }
 
@@ -44,13 +47,21 @@ public final class Request<T> {
         if (failure == null) {
             return true;
         }
-        if (++failureCount % ATTEMPTS_PER_WARNING == 0) {
+        failureCount++;
+        lastFailure = failure;
+        long nowMs = scheduling.getNowMs();
+        if (nowMs >= nextWarningMs) {
+            nextWarningMs = nowMs + WARNING_INTERVAL_MS;
             LOGGER.warn("Failed {} times to {}: {}", failureCount, description, failure);
         }
         attempt = null;
-        long nowMs = scheduling.getNowMs();
         retryAtMs = nowMs + backoff.recordFailure(nowMs);
         return poll();
+    }
+
+    /** Returns why the latest failed attempt failed, or null. */
+    public @Nullable String getLastFailure() {
+        return lastFailure;
     }
 
     /** Returns the result, after {@link #poll} has returned true. */

@@ -26,6 +26,11 @@ public final class SimulatedTransactionLog {
     /** Elects another broker that has the unreplicated records. */
     public void moveCoordinator() {
         electionCount++;
+        reloadCoordinator();
+    }
+
+    /** Elects the same broker again, which no client notices. */
+    public void reloadCoordinator() {
         loadCounts.replaceAll((id, count) -> count + 1);
     }
 

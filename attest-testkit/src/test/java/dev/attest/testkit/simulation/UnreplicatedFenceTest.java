@@ -52,8 +52,8 @@ class UnreplicatedFenceTest {
         scheduler.runFor(100);
         var unusedFence = cluster.connect().fence(SESSION_ID);
         scheduler.runFor(100);
-        cluster.getTransactionLog().moveCoordinator();
-        cluster.getTransactionLog().moveCoordinator();
+        cluster.getTransactionLog().reloadCoordinator();
+        cluster.getTransactionLog().reloadCoordinator();
         pausedLog.getConnection().setPaused(false);
         scheduler.runFor(500);
         assertThat(lateFence).isNotDone();
