@@ -102,7 +102,7 @@ public final class AttestConfig {
                     STRING,
                     "",
                     LOW,
-                    "Shown in status output. Empty means the process ID and the state directory's name.")
+                    "Shown in status output. Empty means the process ID, the host and the state directory's name.")
             .define(WORKER_ZONE, STRING, "", MEDIUM, "The worker's failure domain. Standbys go to other zones.")
             .define(
                     MEMORY_BUDGET_BYTES,
@@ -240,8 +240,7 @@ public final class AttestConfig {
         return new WorkerSettings(
                 getApplicationId(),
                 name.isEmpty()
-                        ? ProcessHandle.current().pid() + "@"
-                                + getStateDirectory().getFileName()
+                        ? DefaultWorkerName.createName(ProcessHandle.current().pid(), getStateDirectory())
                         : name,
                 values.getString(WORKER_ZONE),
                 values.getInt(NUM_STREAM_THREADS),
