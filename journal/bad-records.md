@@ -28,3 +28,27 @@ the exception and carries on can then not turn a damaged block into an absent ke
 
 Applying instead of discarding the held writes fails `BadRecordTest`, forgetting the failed read fails `StoreFailureTest`,
 and a scan that ignores the held writes fails `KeyValueStoreTest`.
+
+## Retries
+
+A processor that threw for one second halted its task until a restart, or sent 1,000 valid records to the dead-letter topic.
+
+| Option | Finding |
+| --- | --- |
+| Halt at once, and acquire again for each attempt | A claim, a barrier and a reopened store for a failure of milliseconds |
+| Retry in place for ever | The task stays `RUNNING`, so alerts on `HALTED` stop firing, and it never sees a raised `max.message.bytes` |
+| In place for 5 s, then halt between attempts (chosen) | Both properties are kept |
+
+Retrying every record for 5 s would limit a topic of bad records to 0.2 records/s. A long outage and a run of bad records look
+the same from inside, so no rule separates them. A throw site that has failed for 5 s now counts as permanent while it recurs,
+and only the exception's type protects a longer outage. Messages are not part of the signature, since they quote the record.
+`IOException` is not retriable, because JSON parsers throw it.
+
+A `StackOverflowError` can arise inside a store call and leave a cache half updated. Catching it like any exception was
+therefore unsafe. The task now drops its uncommitted work, reopens the store, and removes that record without another call.
+The first design kept one such removal and livelocked on paper with two bad records in one commit: the second discarded the
+removal of the first. A task now commits after each removal before it goes on.
+
+An operator's decision applies before the Serde runs, so it also works for a record that hangs or ends the process. It names
+the topic ID, so that it cannot skip a record of a recreated topic. A hanging call is reported but not interrupted: an
+interrupt closes the store's file channels.

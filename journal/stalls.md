@@ -1,0 +1,31 @@
+# Finding stalls
+
+## Problem
+
+An owner that was cut off from its input's leader showed `RUNNING`, lag 0 and passing health checks for as long as the cut
+lasted. So did an open input transaction, and a halted task had lag 0. The lag came from the cursor, which is the path that
+had stopped, and each known wait had to remember to mark itself.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| A timer in each wait | Misses the wait that nobody foresaw |
+| The coordinator compares all positions with all input ends | Thousands of lookups on one worker, and nothing while every worker is down |
+| Lag from the consumer group | One request, but up to a second behind the last commit when a worker dies or halts, which is a false lag |
+| A watch per task on the control thread, and the status command from outside (chosen) | Below |
+
+`ProgressWatch` takes only a new commit as progress. A task that has not committed for a second has its input ends looked up
+every 2 s, on another connection than its fetches; a busy task causes no lookup. The task's thread only supplies the name of
+what it waits for, so an unnamed wait is still reported, as `UNKNOWN`. Standbys measure too. `attest status` reads the last
+commit of each task that does not advance from the changelog, and so needs no worker.
+
+The per-record path gained two plain stores per call, for the offset of a hanging call, and one addition per write.
+
+## Wrong guesses
+
+- The first watch restarted its timer whenever the known commit changed, including to "none" when a copy closed. A task that
+  failed its commit and was acquired again never reached the threshold.
+- A failed lookup is not a stall: the task can be idle, and its cursor knows whether fetches are answered.
+- The simulation's invariant binds only an owner that has begun to acquire. One that cannot read the control topic does not
+  know that it is the owner, so only the status command can report it.
