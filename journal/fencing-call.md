@@ -21,5 +21,8 @@ Time until the slowest worker is done, median of 20, three brokers on a shared m
 It is now the fence on every broker version. Not waiting for the markers is safe: the abort is durable, and the new
 owner reads `read_committed` up to its barrier, which it cannot see before the markers.
 
+"The other workers only see that it has" was wrong: what they see can be unreplicated. [The durable
+fence](durable-fence.md) replaces that step.
+
 A fenced session stays dead because it learns a new epoch only from a successful commit, and the coordinator refuses a
 commit after an abort.

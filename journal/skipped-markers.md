@@ -59,3 +59,26 @@ a shared machine at a load average near 100:
 | With it | 23.0, 25.5, 24.0 | 94, 130, 96 |
 
 The difference is below that machine's noise. The replacement of a session at 32,000 commits was not timed.
+
+## Another producer's open transaction
+
+The last stable offset stops at any producer's open transaction, so a foreign one on an output held every task of the
+thread until it ended.
+
+| Option | Result |
+| --- | --- |
+| `describeProducers` shows that our transaction is closed | Unsafe: the leader's marker can be unreplicated |
+| The coordinator says `CompleteCommit`, and the leader epoch is unchanged | Unsafe: the coordinator skips by its own metadata, which can be older than our write |
+| A new session for each blocked commit | Safe, but each commit costs an acquisition |
+| **Fetch `read_uncommitted` from our last record until our marker appears** | Chosen. A fetch ends at the high watermark, so the marker is replicated |
+
+The fetch starts only when an earlier transaction has held the offset for 50 ms, and at once if it did so for the previous
+commit. Sessions that share a repartition topic hold each other's offset all the time, and would otherwise fetch each
+other's output. It needs Read on the output, as the repair does.
+
+## Which brokers get the guard
+
+KAFKA-20734 is reported as fixed in 4.4.1; that source was not available to check. A client sees only the highest
+`metadata.version`, which a patch release does not raise, so 4.4.1 keeps the guard. The first guess for the upper bound
+was 34 (`4.5-IV0`), but the 4.4.0 jar already has that version as an unstable one. The bound is 35. A needless guard
+costs one request per commit, and a missing one tears transactions.
