@@ -1,5 +1,8 @@
 package dev.attest.protocol;
 
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.TaskStore;
+
 /** Proof that every transaction of an earlier claim is decided, and that a reader sees each one that committed. */
 public final class PassedBarrier {
     private final ExclusiveClaim claim;
@@ -17,5 +20,14 @@ public final class PassedBarrier {
     /** Returns the barrier's offset in the changelog. */
     public long getOffset() {
         return offset;
+    }
+
+    /** Applies a commit that precedes the barrier to a stopped worker's store, for an operator. */
+    public void applyEarlierCommit(TaskStore store, CommittedRecord commit) {
+        if (commit.offset() > offset) {
+            throw new IllegalStateException("another session has committed at offset " + commit.offset()
+                    + ", after the barrier at offset " + offset);
+        }
+        store.apply(commit);
     }
 }

@@ -1,6 +1,7 @@
 package dev.attest.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -11,6 +12,18 @@ public final class BlockingScheduling implements Scheduling {
     private static final long POLL_INTERVAL_MS = 20;
 
     private final Thread thread = Thread.currentThread();
+    private final Clock clock;
+    private final Runnable pause;
+
+    public BlockingScheduling() {
+        this(Clock.SYSTEM, () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS)));
+    }
+
+    /** {@code pause} lets a short time of {@code clock} pass. */
+    public BlockingScheduling(Clock clock, Runnable pause) {
+        this.clock = clock;
+        this.pause = pause;
+    }
 
     /** Polls {@code condition} until it holds, or throws {@link IllegalStateException} after two minutes. */
     public void waitUntil(String description, BooleanSupplier condition) {
@@ -20,13 +33,19 @@ public final class BlockingScheduling implements Scheduling {
                 throw new IllegalStateException(
                         "timed out after " + TIMEOUT.toSeconds() + " s waiting for " + description);
             }
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
+            pause.run();
         }
+    }
+
+    /** Returns the result of {@code future}, within the timeout of {@link #waitUntil}. */
+    public <T> T waitForResult(String description, CompletableFuture<T> future) {
+        waitUntil(description, watch(future)::isDone);
+        return future.join();
     }
 
     @Override
     public long getNowMs() {
-        return Clock.SYSTEM.getMonotonicMs();
+        return clock.getMonotonicMs();
     }
 
     @Override

@@ -2,6 +2,13 @@ package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Diagnosis;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.Reseed;
+import dev.attest.recovery.Resume;
+import dev.attest.recovery.SetAside;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,27 +52,35 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--offset",
             paramLabel = "OFFSET",
-            description = "Default: the nearest offset that the input still has.")
+            description = "Default: the first retained record that the task has not read.")
     @Nullable
     Long offset;
 
     @Option(
             names = "--repeat-results",
-            description = "Permits resume without a commit, and reseed from a disk that is behind the log.")
+            description = "Permits resume without a commit or an input position, reseed from a disk that is behind,"
+                    + " and set-aside of a copy that the log cannot rebuild.")
     boolean mayRepeatResults;
+
+    @Option(
+            names = "--keep-offsets",
+            description =
+                    "For move-input: states that an input of another or an unknown topic ID has the same offsets.")
+    boolean keepsOffsets;
 
     @Override
     public Integer call() {
         if ((topic == null) != (offset == null) || (offset != null && partitions.size() != 1)) {
             throw new IllegalArgumentException("--topic and --offset go together, and with exactly one --partition");
         }
-        try (DamagedLog log = new DamagedLog(connection.createConfig(), isDryRun)) {
+        try (DamagedLog log = new DamagedLog(new KafkaRecoveryEnvironment(connection), isDryRun)) {
             switch (action) {
                 case "" -> {
                     return Diagnosis.printFindings(log) ? Main.FAILURE : Main.SUCCESS;
                 }
                 case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), mayRepeatResults);
-                case "set-aside" -> SetAside.moveCopies(log, partitions, getApplicationDirectory(log));
+                case "set-aside" ->
+                    SetAside.moveCopies(log, partitions, getApplicationDirectory(log), mayRepeatResults);
                 case "reseed" ->
                     Reseed.writeCopies(
                             log, log.selectHalted(partitions), getApplicationDirectory(log), mayRepeatResults);
@@ -73,8 +88,9 @@ public final class RecoverCommand implements Callable<Integer> {
                     MoveInput.movePositions(
                             log,
                             log.selectHalted(partitions),
-                            topic == null || offset == null ? Map.of() : Map.of(topic, offset));
-                case "repin" -> Repin.replaceIdentity(log, connection);
+                            topic == null || offset == null ? Map.of() : Map.of(topic, offset),
+                            keepsOffsets);
+                case "repin" -> Repin.replaceIdentity(log);
                 case "unpin-windows" -> Repin.unpinWindows(log);
                 default ->
                     throw new IllegalArgumentException("unknown action '" + action

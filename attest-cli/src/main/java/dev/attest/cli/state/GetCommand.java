@@ -10,8 +10,11 @@ import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.engine.KeyValueReplay;
 import java.io.IOException;
@@ -53,12 +56,15 @@ public final class GetCommand implements Callable<Integer> {
         AttestConfig config = connection.createReachableConfig();
         ApplicationProgram program =
                 new ApplicationProgram(new JobOptions().createApplication(), config.getApplicationId());
-        try (ChangelogSource source = new ChangelogSource(config)) {
+        try (ChangelogSource source = new ChangelogSource(
+                KafkaLog.connect(config, config.getApplicationId()),
+                config.getApplicationId(),
+                BlockingScheduling::new)) {
             int partitionCount = source.getPartitionCount();
             int firstPartition = choosePartition(partitionCount);
             for (int step = 0; step < (isSearch ? partitionCount : 1); step++) {
                 int partition = (firstPartition + step) % partitionCount;
-                KeyValueReplay replay = replayTotals(source.openChangelog(partition));
+                KeyValueReplay replay = replayTotals(source, partition);
                 CommittedState state = program.openCommittedState(replay, replay.getLastCommit());
                 SortedMap<String, Total> totals = Payments.readTotals(state, merchant);
                 if (!totals.isEmpty()) {
@@ -85,18 +91,18 @@ public final class GetCommand implements Callable<Integer> {
         return givenPartition;
     }
 
-    private static KeyValueReplay replayTotals(Changelog changelog) {
+    private static KeyValueReplay replayTotals(ChangelogSource source, int partition) {
+        Changelog changelog = source.openChangelog(partition);
         KeyValueReplay replay = new KeyValueReplay();
-        long logStart = ChangelogSource.getOffsets(changelog).start();
-        CommittedRecord last = ChangelogSource.findLastCommit(changelog);
+        long logStart = source.getOffsets(partition).start();
+        CommittedRecord last = source.findLastCommit(partition);
         changelog.checkLogStart(logStart, last == null ? null : last.record().getHeader());
         if (last != null) {
             ChainCheck chain = new ChainCheck(changelog.partition(), null);
-            ChangelogSource.readCommits(
-                    changelog, KeyValueReplay.findStartOffset(last.record()), last.offset() + 1, commit -> {
-                        chain.accept(commit);
-                        replay.apply(commit);
-                    });
+            source.readCommits(partition, KeyValueReplay.findStartOffset(last.record()), last.offset() + 1, commit -> {
+                chain.accept(commit);
+                replay.apply(commit);
+            });
         }
         return replay;
     }

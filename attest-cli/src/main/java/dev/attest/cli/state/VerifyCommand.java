@@ -6,6 +6,10 @@ import dev.attest.cli.TextTable;
 import dev.attest.config.AttestConfig;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.CopyAudit;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.task.Verdict;
 import dev.attest.task.Verdict.Kind;
 import java.nio.file.Path;
@@ -40,7 +44,10 @@ public final class VerifyCommand implements Callable<Integer> {
                         stateDirectory + " has no directory of application " + config.getApplicationId()));
         List<Integer> partitions = directory.listPartitions();
         List<Verdict> verdicts;
-        try (ChangelogSource source = new ChangelogSource(config)) {
+        try (ChangelogSource source = new ChangelogSource(
+                KafkaLog.connect(config, config.getApplicationId()),
+                config.getApplicationId(),
+                BlockingScheduling::new)) {
             ControlSnapshot control = readControl(source.getLog(), Topics.createInternal(config.getApplicationId()));
             verdicts = partitions.parallelStream()
                     .map(partition -> addSharedHalt(

@@ -1,6 +1,6 @@
-package dev.attest.cli.recover;
+package dev.attest.recovery;
 
-import dev.attest.changelog.Barrier;
+import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.commit.Participant;
 import dev.attest.commit.Session;
@@ -11,12 +11,17 @@ import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
+import dev.attest.protocol.ExclusiveClaim;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
+import dev.attest.protocol.PassedBarrier;
+import dev.attest.protocol.PendingBarrier;
 import dev.attest.protocol.SessionClaim;
+import dev.attest.runtime.RandomIds;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.FormatVersion;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -29,34 +34,65 @@ final class OperatorSession implements AutoCloseable {
     private final TopicPartition changelog;
     private final Session session;
     private final SessionClaim claim;
+    private final PassedBarrier barrier;
     private final CommitChain chain;
 
     OperatorSession(DamagedLog log, int partition) {
         this.log = log;
         changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
         Log writingLog = log.getWritingLog();
-        session = new Session(UUID.randomUUID(), writingLog, log.getScheduling());
+        session = new Session(createId(), writingLog, log.getScheduling());
         log.waitUntil("a transactional producer", session::isReady);
-        HaltedTasks view = new HaltedTasks(log.getControl(), new WorkerId(UUID.randomUUID(), UUID.randomUUID()));
+        HaltedTasks view = new HaltedTasks(log.getControl(), new WorkerId(createId(), createId()));
         OwnershipContext context =
                 new OwnershipContext(view.operator(), view, log.getControlWriter(), new Fencer(writingLog));
-        claim = new SessionClaim(
-                view.createPlacement(partition), session, UUID.randomUUID(), context, log.getScheduling());
-        log.waitUntil("the claim on task " + partition, () -> claim.poll() != SessionClaim.Status.PENDING);
-        if (claim.poll() == SessionClaim.Status.FAILED) {
+        claim = new SessionClaim(view.createPlacement(partition), session, createId(), context, log.getScheduling());
+        try {
+            barrier = passBarrier();
+            chain = new CommitChain(
+                    log.findLastCommit(partition, barrier.getOffset() + 1),
+                    barrier.getOffset(),
+                    session.getId(),
+                    barrier.getClaim().getClaimOffset(),
+                    FormatVersion.forFeatureLevel(
+                            log.getControl().getFeatureLevel().getNumber()));
+        } catch (RuntimeException e) {
             close();
+            throw e;
+        }
+    }
+
+    private UUID createId() {
+        return RandomIds.createId(log.getEnvironment().getRandom());
+    }
+
+    private PassedBarrier passBarrier() {
+        int partition = changelog.partition();
+        log.waitUntil("the claim on task " + partition, () -> claim.poll() != SessionClaim.Status.PENDING);
+        ExclusiveClaim exclusive = claim.pollExclusive();
+        if (exclusive == null) {
             throw new IllegalStateException(
                     "could not claim task " + partition + ", which must stay halted; run the command again");
         }
-        Barrier barrier = new Barrier(UUID.randomUUID(), claim.getClaimOffset());
-        long barrierOffset = writingLog
-                .append(changelog, barrier.encodeKey(), barrier.encodeValue())
-                .join();
-        try (CommitReader reader = new CommitReader(log.getSource().openChangelog(partition), barrierOffset)) {
-            reader.expectBarrier(barrier);
-            log.waitUntil("the barrier of task " + partition, () -> reader.poll() == null && reader.hasPassed(barrier));
+        Changelog target = log.getSource().openChangelog(partition);
+        PendingBarrier pending = exclusive.appendBarrier(target, createId());
+        log.waitUntil(
+                "the barrier of task " + partition, () -> pending.getOffset() >= 0 || pending.getFailure() != null);
+        if (pending.getFailure() != null) {
+            throw new IllegalStateException("could not append a barrier to " + changelog + ": " + pending.getFailure()
+                    + "; run the command again");
         }
-        chain = new CommitChain(log.findLastCommit(partition), barrierOffset, session.getId(), claim.getClaimOffset());
+        try (CommitReader reader = new CommitReader(target, pending.getOffset())) {
+            reader.expectBarrier(pending.getBarrier());
+            log.waitUntil(
+                    "the barrier of task " + partition,
+                    () -> reader.poll() == null && pending.checkPassed(reader) != null);
+            return Objects.requireNonNull(pending.checkPassed(reader));
+        }
+    }
+
+    PassedBarrier getBarrier() {
+        return barrier;
     }
 
     CommitChain getChain() {
@@ -76,13 +112,16 @@ final class OperatorSession implements AutoCloseable {
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
         try {
-            session.commit(
+            long[] offsets = log.waitForResult(
+                    "a commit to " + changelog,
+                    session.commit(
                             List.of(),
                             records.stream()
                                     .flatMap(record ->
                                             Participant.encodeRecord(record, changelog, maxPartBytes).stream())
-                                    .toList())
-                    .join();
+                                    .toList()));
+            // The next command must see it, although its marker follows the confirmation.
+            log.findLastCommit(changelog.partition(), offsets[offsets.length - 1] + 1);
         } catch (RuntimeException e) {
             session.end("the transaction failed");
             throw e;
@@ -91,7 +130,8 @@ final class OperatorSession implements AutoCloseable {
 
     /** Deletes the changelog before this session's barrier. Requires a committed rebuild start at that offset. */
     void deleteEarlierRecords() {
-        log.getWritingLog().deleteRecords(changelog, chain.nextOffset()).join();
+        log.waitForResult(
+                "the truncation of " + changelog, log.getWritingLog().deleteRecords(changelog, chain.nextOffset()));
     }
 
     @Override

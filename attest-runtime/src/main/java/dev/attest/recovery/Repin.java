@@ -1,14 +1,11 @@
-package dev.attest.cli.recover;
+package dev.attest.recovery;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.status.StatusSource;
-import dev.attest.config.KafkaScope;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.Identities;
-import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import java.util.Comparator;
 import java.util.List;
@@ -19,19 +16,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 
 /**
  * Accepts the topics as they are now. The identity records change last: until then no worker runs, so an interrupted
  * repin can be repeated.
  */
-final class Repin {
+public final class Repin {
     private Repin() {}
 
     /** Returns how the log differs from its identity records. */
@@ -54,14 +49,22 @@ final class Repin {
                 .toList();
     }
 
-    static void replaceIdentity(DamagedLog log, ConnectionOptions connection) {
+    /** Until the repin, no action can tell which topics the positions belong to. */
+    static void requirePinned(DamagedLog log) {
+        List<String> changes = listLogChanges(log);
+        if (!changes.isEmpty()) {
+            throw new IllegalStateException("run 'attest recover repin' first: " + changes);
+        }
+    }
+
+    public static void replaceIdentity(DamagedLog log) {
         if (listLogChanges(log).isEmpty()) {
             return;
         }
         if (!listMissingTopics(log).isEmpty()) {
             throw new IllegalStateException("create these topics first: " + listMissingTopics(log));
         }
-        StatusSource.requireStopped(log.getConfig());
+        log.getEnvironment().requireStoppedWorkers();
         List<Identity> pinned = log.getControl().getIdentities();
         Identity actual = log.getActualIdentity();
         int taskCount = log.getSource().getPartitionCount();
@@ -79,24 +82,20 @@ final class Repin {
                             + " has changed, so keys can have moved away from their state. Start a new application ID, and fill it with 'attest import'");
         }
         if (pinned.isEmpty()) {
-            fenceAllSessions(log, connection);
+            fenceAllSessions(log);
         }
-        Set<String> recreated = listChangedTopics(pinned, actual, PinnedTopic::id);
+        Map<String, UUID> formerIds = getFormerIds(pinned, actual);
+        boolean isSameCluster = !pinned.isEmpty()
+                && pinned.stream().allMatch(identity -> identity.clusterId().equals(actual.clusterId()));
         for (int partition = 0; partition < taskCount; partition++) {
-            if (recreated.contains(log.getTopics().getChangelog())) {
-                publishHalt(log, partition, "the changelog was recreated. Reseed the task from a disk, then resume it");
-            } else if (lastCommits.get(partition).isPresent()) {
-                rewindInputs(log, partition, lastCommits.get(partition).get(), recreated);
-            }
+            invalidatePositions(log, partition, formerIds, isSameCluster);
         }
         writeIdentity(log, "pin the current topics " + actual.topics().keySet(), UnaryOperator.identity());
     }
 
     /** Lets workers with a shorter window join. The next worker that starts pins its own window. */
-    static void unpinWindows(DamagedLog log) {
-        if (!listLogChanges(log).isEmpty()) {
-            throw new IllegalStateException("run 'attest recover repin' first: " + listLogChanges(log));
-        }
+    public static void unpinWindows(DamagedLog log) {
+        requirePinned(log);
         writeIdentity(
                 log,
                 "permit shorter windows, which expire entries for good",
@@ -115,11 +114,10 @@ final class Repin {
         Identity actual = log.getActualIdentity();
         Identity replacement = new Identity(actual.clusterId(), actual.topics(), stores);
         log.applyChange(description, () -> {
-            log.getControlWriter().append(replacement).join();
+            log.readBack(log.getControlWriter().append(replacement));
             pinned.stream()
                     .filter(identity -> !identity.equals(replacement))
-                    .forEach(identity ->
-                            log.getControlWriter().appendTombstone(identity).join());
+                    .forEach(identity -> log.readBack(log.getControlWriter().appendTombstone(identity)));
         });
     }
 
@@ -134,47 +132,72 @@ final class Repin {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** An old position means nothing in a new topic, even if it is inside its range. */
-    private static void rewindInputs(DamagedLog log, int partition, CommitHeader last, Set<String> recreated) {
-        Map<String, Long> targets = new TreeMap<>();
-        recreated.stream()
-                .filter(topic -> last.progress().positions().containsKey(topic))
-                .forEach(topic -> targets.put(
-                        topic, MoveInput.getOffsets(log, topic, partition).start()));
-        if (!targets.isEmpty()) {
-            publishHalt(
-                    log,
-                    partition,
-                    "input " + targets.keySet()
-                            + " was recreated and will be read from its start. Resume the task, or move its input first");
-            MoveInput.commitPositions(log, partition, last, targets);
+    /** An interrupted repin can have left its identity record beside the older ones. */
+    private static Map<String, UUID> getFormerIds(List<Identity> pinned, Identity actual) {
+        Map<String, UUID> ids = new TreeMap<>();
+        for (Identity identity : pinned) {
+            identity.topics()
+                    .forEach((name, topic) -> ids.merge(
+                            name,
+                            topic.id(),
+                            (first, second) -> first.equals(Objects.requireNonNull(
+                                                    actual.topics().get(name))
+                                            .id())
+                                    ? second
+                                    : first));
         }
+        return ids;
     }
 
-    private static void publishHalt(DamagedLog log, int partition, String reason) {
-        log.applyChange("halt task " + partition + ": " + reason, () -> {
-            long offset = log.getControlWriter()
-                    .append(new ControlRecord.Halt(partition, reason))
-                    .join();
-            log.waitUntil(
-                    "the halt of task " + partition, () -> log.getControl().getPosition() > offset);
-        });
+    /** An old position means nothing in a new topic, even if it is inside its range. A mirrored changelog has them too. */
+    private static void invalidatePositions(
+            DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
+        String changelog = log.getTopics().getChangelog();
+        CommitHeader last = log.findLastCommit(partition);
+        InputProgress progress = FormerPositions.markPositions(
+                log, last == null ? InputProgress.INITIAL : last.progress(), formerIds::get, isSameCluster);
+        String reason = null;
+        if (formerIds.containsKey(changelog) && !log.getTopicId(changelog).equals(formerIds.get(changelog))) {
+            reason = "the changelog was recreated. Reseed the task from a disk, then resume it";
+        } else if (progress.positions().values().stream().anyMatch(FormerPositions::isUndecided)) {
+            reason = "an input position is of another or an unknown topic ID. Move the task's input, then resume it";
+        } else if (progress.positions().values().stream().anyMatch(FormerPositions::isFormer)) {
+            reason = "an input was recreated and will be read from its start. Resume the task, or move its input first";
+        } else if (last == null
+                && (log.getControl().getTask(partition).halt() != null
+                        || log.getSource().getOffsets(partition).start() > 0)) {
+            reason = "the changelog has lost every commit. Reseed the task from a disk, then resume it";
+        }
+        if (reason == null) {
+            return;
+        }
+        // The task has not run since an earlier repin's halt, so its disks still have the IDs of that one.
+        var ids = FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
+                .orElse(formerIds);
+        ControlRecord halt = new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, ids));
+        log.applyChange(
+                "halt task " + partition + ": " + reason,
+                () -> log.readBack(log.getControlWriter().append(halt)));
+        CommitHeader parent = log.findFinalCommit(partition);
+        if (parent != null) {
+            MoveInput.commitProgress(
+                    log,
+                    partition,
+                    parent,
+                    FormerPositions.markPositions(log, parent.progress(), formerIds::get, isSameCluster));
+        }
     }
 
     /** The claims were lost with the control topic, so no later owner would fence their sessions. */
-    private static void fenceAllSessions(DamagedLog log, ConnectionOptions connection) {
-        try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
-            List<UUID> sessionIds = ClusterAdmin.getResult(
-                            admin.listTransactions().all())
-                    .stream()
-                    .flatMap(listing -> log.getTopics().findSessionId(listing.transactionalId()).stream())
-                    .toList();
-            log.applyChange(
-                    "fence " + sessionIds.size() + " session(s)",
-                    () -> sessionIds.stream()
-                            .map(log.getWritingLog()::fence)
-                            .toList()
-                            .forEach(CompletableFuture::join));
-        }
+    private static void fenceAllSessions(DamagedLog log) {
+        List<UUID> sessionIds = log.getEnvironment().listTransactionalIds().stream()
+                .flatMap(id -> log.getTopics().findSessionId(id).stream())
+                .toList();
+        log.applyChange(
+                "fence " + sessionIds.size() + " session(s)",
+                () -> sessionIds.stream()
+                        .map(log.getWritingLog()::fence)
+                        .toList()
+                        .forEach(fence -> log.waitForResult("the fence of a session", fence)));
     }
 }

@@ -1,7 +1,6 @@
-package dev.attest.cli.state;
+package dev.attest.recovery;
 
 import dev.attest.changelog.ChainCheck;
-import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommittedRecord;
@@ -27,18 +26,19 @@ public final class CopyAudit {
             return new Verdict(Kind.HALT, report.evidence().detail());
         }
         try {
-            return compareWithLog(report, source.openChangelog(partition));
+            return compareWithLog(report, source, partition);
         } catch (LogDamageException e) {
             return new Verdict(Kind.HALT, String.valueOf(e.getMessage()));
         }
     }
 
-    private static Verdict compareWithLog(TaskReport report, Changelog changelog) {
+    private static Verdict compareWithLog(TaskReport report, ChangelogSource source, int partition) {
         // The log start is read first: it never passes the rebuild start of a later commit.
-        OffsetRange range = ChangelogSource.getOffsets(changelog);
-        CommittedRecord last = ChangelogSource.findLastCommit(changelog);
-        changelog.checkLogStart(
-                range.start(), last == null ? null : last.record().getHeader());
+        OffsetRange range = source.getOffsets(partition);
+        CommittedRecord last = source.findLastCommit(partition);
+        source.openChangelog(partition)
+                .checkLogStart(
+                        range.start(), last == null ? null : last.record().getHeader());
         TaskReport.Content content = report.content();
         if (content == null) {
             return new Verdict(Kind.REBUILD, report.evidence().detail());
@@ -50,7 +50,7 @@ public final class CopyAudit {
         }
 
         AtomicLong laterCount = new AtomicLong();
-        ChangelogSource.readDescendants(changelog, content.commit(), next -> laterCount.incrementAndGet());
+        source.readDescendants(partition, content.commit(), next -> laterCount.incrementAndGet());
         if (!content.isComplete()) {
             return new Verdict(Kind.REBUILD, "an interrupted rebuild can resume from " + commit);
         }

@@ -1,0 +1,183 @@
+package dev.attest.recovery;
+
+import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.config.ConfigurationException;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.Topics;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.RebuildStart;
+import dev.attest.store.TaskIdentity;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the commits of an application's changelog with blocking calls. It writes no barrier and takes no claim. */
+public final class ChangelogSource implements AutoCloseable {
+    private static final int SPAN_FACTOR = 8;
+
+    /** What a read does with a record that is not part of a commit record. */
+    enum UnreadableRecords {
+        THROW,
+        SKIP
+    }
+
+    private final Log log;
+    private final Supplier<BlockingScheduling> scheduling;
+    private final LogReader reader;
+    private final String topicName;
+    private final String clusterId;
+    private final LogDescription.Topic topic;
+
+    /** Takes ownership of {@code log}. {@code scheduling} returns the means to wait on the calling thread. */
+    public ChangelogSource(Log log, String applicationId, Supplier<BlockingScheduling> scheduling) {
+        this.log = log;
+        this.scheduling = scheduling;
+        topicName = Topics.createInternal(applicationId).getChangelog();
+        LogDescription description =
+                scheduling.get().waitForResult("a description of " + topicName, log.describeTopics(List.of(topicName)));
+        clusterId = description.clusterId();
+        topic = Optional.ofNullable(description.topics().get(topicName))
+                .orElseThrow(() -> new ConfigurationException(
+                        "topic " + topicName + " does not exist: check --bootstrap-server and --application-id"));
+        reader = log.openReader(LogReader.Purpose.CHANGELOG);
+    }
+
+    public Log getLog() {
+        return log;
+    }
+
+    public int getPartitionCount() {
+        return topic.getPartitionCount();
+    }
+
+    public TaskIdentity getIdentity(int partition) {
+        return new TaskIdentity(clusterId, topic.id(), partition);
+    }
+
+    public Changelog openChangelog(int partition) {
+        return new Changelog(new TopicPartition(topicName, partition), log, reader, scheduling.get());
+    }
+
+    public OffsetRange getOffsets(int partition) {
+        TopicPartition name = new TopicPartition(topicName, partition);
+        return scheduling.get().waitForResult("the offsets of " + name, log.getOffsets(name));
+    }
+
+    /**
+     * Returns the last commit below the last stable offset, or null. Unlike a worker's {@code RebuildStartSearch}, it
+     * does not wait for an open transaction, which a tool does not fence.
+     */
+    public @Nullable CommittedRecord findLastCommit(int partition) {
+        return findLastCommit(partition, 0, UnreadableRecords.THROW);
+    }
+
+    @Nullable
+    CommittedRecord findLastCommit(int partition, long minimumEnd, UnreadableRecords unreadable) {
+        OffsetRange range = getOffsets(partition);
+        AtomicReference<@Nullable CommittedRecord> last = new AtomicReference<>();
+        long endOffset = Math.max(minimumEnd, range.end());
+        long startOffset = endOffset;
+        for (long span = SPAN_FACTOR; last.get() == null && startOffset > range.start(); span *= SPAN_FACTOR) {
+            startOffset = Math.max(range.start(), endOffset - span);
+            readCommits(partition, startOffset, minimumEnd, unreadable, last::set);
+        }
+        return last.get();
+    }
+
+    /** Reads the commits after {@code anchor}, or throws {@link LogDamageException} unless they extend it. */
+    public void readDescendants(int partition, CommitPoint anchor, Consumer<CommittedRecord> action) {
+        ChainCheck chain = new ChainCheck(new TopicPartition(topicName, partition), anchor);
+        if (anchor.offset() < getOffsets(partition).end()) {
+            readCommits(partition, anchor.offset(), anchor.offset() + 1, commit -> {
+                if (chain.accept(commit)) {
+                    action.accept(commit);
+                }
+            });
+        }
+        chain.checkAnchored();
+    }
+
+    /** Returns whether the log has a commit, and an unbroken chain to its last one from the rebuild start. */
+    boolean canRebuild(int partition) {
+        Changelog changelog = openChangelog(partition);
+        try {
+            long logStart = getOffsets(partition).start();
+            CommittedRecord last = findLastCommit(partition);
+            if (last == null) {
+                return false;
+            }
+            changelog.checkLogStart(logStart, last.record().getHeader());
+            RebuildStart start = last.record().getHeader().rebuildStart();
+            ChainCheck chain = new ChainCheck(changelog.partition(), null);
+            AtomicLong firstSequence = new AtomicLong(Long.MAX_VALUE);
+            readCommits(partition, Math.min(start.offset(), last.offset()), last.offset() + 1, commit -> {
+                if (chain.accept(commit) && commit.offset() >= start.offset()) {
+                    firstSequence.accumulateAndGet(commit.record().getHeader().sequence(), Math::min);
+                }
+            });
+            return firstSequence.get() <= start.sequence();
+        } catch (LogDamageException e) {
+            return false;
+        }
+    }
+
+    /** Reads from {@code startOffset} up to a recent last stable offset, and at least up to {@code minimumEnd}. */
+    public void readCommits(int partition, long startOffset, long minimumEnd, Consumer<CommittedRecord> action) {
+        readCommits(partition, startOffset, minimumEnd, UnreadableRecords.THROW, action);
+    }
+
+    void readCommits(
+            int partition,
+            long startOffset,
+            long minimumEnd,
+            UnreadableRecords unreadable,
+            Consumer<CommittedRecord> action) {
+        for (long offset = startOffset; ; ) {
+            CommitReader commits = new CommitReader(openChangelog(partition), offset);
+            try (commits) {
+                readToEnd(partition, commits, minimumEnd, action);
+                return;
+            } catch (LogDamageException e) {
+                if (unreadable == UnreadableRecords.THROW) {
+                    throw e;
+                }
+                offset = commits.getPosition();
+            }
+        }
+    }
+
+    private void readToEnd(int partition, CommitReader commits, long minimumEnd, Consumer<CommittedRecord> action) {
+        BlockingScheduling waits = scheduling.get();
+        String description = "the next record of " + topicName + "-" + partition;
+        long endOffset = Long.MAX_VALUE;
+        while (commits.getPosition() < endOffset) {
+            long position = commits.getPosition();
+            boolean isEndKnown = endOffset != Long.MAX_VALUE;
+            waits.waitUntil(description, () -> {
+                Optional.ofNullable(commits.poll()).ifPresent(action);
+                return commits.getPosition() > position || (!isEndKnown && commits.getLag() >= 0);
+            });
+            if (!isEndKnown && commits.getLag() >= 0) {
+                endOffset = Math.max(minimumEnd, commits.getPosition() + commits.getLag());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        log.close();
+    }
+}

@@ -1,0 +1,55 @@
+package dev.attest.recovery;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.PositionLostException;
+import dev.attest.store.InputPosition;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a committed position with the records that its input partition holds now. */
+final class InputProbe {
+    private static final int NO_EPOCH = -1;
+
+    private InputProbe() {}
+
+    static OffsetRange getOffsets(DamagedLog log, TopicPartition input) {
+        return log.waitForResult(
+                "the offsets of " + input, log.getSource().getLog().getOffsets(input));
+    }
+
+    static InputPosition getStart(DamagedLog log, TopicPartition input) {
+        return new InputPosition(getOffsets(log, input).start(), NO_EPOCH);
+    }
+
+    /** Returns the position at {@code offset}, or throws {@link IllegalArgumentException} if it is out of range. */
+    static InputPosition getPosition(DamagedLog log, TopicPartition input, long offset) {
+        OffsetRange range = getOffsets(log, input);
+        if (offset < range.start() || offset > range.end()) {
+            throw new IllegalArgumentException(
+                    "offset " + offset + " is outside " + input + ": " + range.start() + " to " + range.end());
+        }
+        return new InputPosition(offset, NO_EPOCH);
+    }
+
+    /**
+     * Returns the position of the first retained record that a task at {@code position} has not read: that position, the
+     * point of divergence or the log start. Returns null if the brokers cannot tell.
+     */
+    static @Nullable InputPosition findFirstUnread(DamagedLog log, TopicPartition input, InputPosition position) {
+        try (LogReader reader = log.getSource().getLog().openReader(LogReader.Purpose.INPUT);
+                Cursor cursor = reader.openCursor(input, position, log.getScheduling()::wake)) {
+            log.waitUntil("a fetch from " + input, () -> cursor.poll() != null || cursor.getEndOffset() >= 0);
+            return position;
+        } catch (PositionLostException e) {
+            InputPosition start = getStart(log, input);
+            PositionLostException.Divergence divergence = e.getDivergence();
+            InputPosition limit = divergence == null ? position : divergence.position();
+            if (Math.min(limit.offset(), getOffsets(log, input).end()) <= start.offset()) {
+                return start;
+            }
+            return divergence != null && divergence.isExact() ? limit : null;
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.attest.recovery;
+
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Commits other input positions and leaves the state as it is. Skipped input never gets a result. */
+public final class MoveInput {
+    private MoveInput() {}
+
+    /**
+     * Moves each input to its offset in {@code requested}, or else to the first retained record that its task has not read.
+     *
+     * @param keepsOffsets whether the operator states that a topic of another or an unknown ID has the same offsets
+     * @throws IllegalStateException after the other moves, if that record is unknown for an input
+     */
+    public static void movePositions(
+            DamagedLog log, List<Integer> partitions, Map<String, Long> requested, boolean keepsOffsets) {
+        Repin.requirePinned(log);
+        List<String> unknown = new ArrayList<>();
+        for (int partition : partitions) {
+            CommitHeader last = log.findFinalCommit(partition);
+            InputProgress progress = last == null ? InputProgress.INITIAL : FormerPositions.getProgress(log, last);
+            if (!progress.positions().keySet().containsAll(requested.keySet())) {
+                throw new IllegalArgumentException(
+                        "task " + partition + " has no position in topic " + String.join(", ", requested.keySet()));
+            }
+            SortedMap<String, InputPosition> targets = new TreeMap<>(progress.positions());
+            progress.positions().forEach((topic, position) -> {
+                TopicPartition input = new TopicPartition(topic, partition);
+                InputPosition target = findTarget(log, input, position, requested.get(topic), keepsOffsets);
+                if (target != null) {
+                    targets.put(topic, target);
+                } else if (requested.isEmpty()) {
+                    unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
+                }
+            });
+            if (last != null) {
+                commitProgress(log, partition, last, progress.withPositions(targets));
+            }
+        }
+        if (!unknown.isEmpty()) {
+            throw new IllegalStateException("Kafka cannot tell which records of " + String.join(", ", unknown)
+                    + " were processed. Give the first unprocessed offset with --partition, --topic and --offset");
+        }
+    }
+
+    private static @Nullable InputPosition findTarget(
+            DamagedLog log,
+            TopicPartition input,
+            InputPosition position,
+            @Nullable Long requestedOffset,
+            boolean keepsOffsets) {
+        if (requestedOffset != null) {
+            return InputProbe.getPosition(log, input, requestedOffset);
+        }
+        if (FormerPositions.isUndecided(position)) {
+            return keepsOffsets
+                    ? InputProbe.getPosition(log, input, FormerPositions.getOriginalOffset(position))
+                    : null;
+        }
+        return FormerPositions.isFormer(position)
+                ? InputProbe.getStart(log, input)
+                : InputProbe.findFirstUnread(log, input, position);
+    }
+
+    /** Commits {@code progress} as the child of {@code last}, unless their positions are equal. */
+    static void commitProgress(DamagedLog log, int partition, CommitHeader last, InputProgress progress) {
+        if (progress.positions().equals(last.progress().positions())) {
+            return;
+        }
+        log.applyChange(
+                "move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to "
+                        + DamagedLog.formatPositions(progress),
+                () -> {
+                    try (OperatorSession session = new OperatorSession(log, partition)) {
+                        session.requireLastCommit(last);
+                        session.commit(List.of(session.getChain().createProgressCommit(progress)));
+                    }
+                });
+    }
+}

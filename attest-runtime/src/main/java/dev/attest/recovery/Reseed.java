@@ -1,0 +1,148 @@
+package dev.attest.recovery;
+
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskReport;
+import dev.attest.store.TaskStore;
+import dev.attest.store.engine.TaskInspector;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a disk's state to the changelog as a new rebuild start. A disk is used only if nothing newer is known, so
+ * running this on every disk, in any order, leaves the newest state in the log.
+ */
+public final class Reseed {
+    private static final int RECORD_BYTES = 4 << 20;
+
+    private Reseed() {}
+
+    public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, boolean mayRepeatResults) {
+        Repin.requirePinned(log);
+        TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
+        try (StateDirectory directory = log.getEnvironment().lockDirectory(path)) {
+            for (int partition : partitions) {
+                TaskReport.Content content = inspector.inspectTask(partition).content();
+                if (content == null || !content.isComplete()) {
+                    log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
+                } else {
+                    writeCopy(log, partition, directory, content, mayRepeatResults);
+                }
+            }
+        }
+    }
+
+    private static void writeCopy(
+            DamagedLog log,
+            int partition,
+            StateDirectory directory,
+            TaskReport.Content content,
+            boolean mayRepeatResults) {
+        CommitHeader last = log.findFinalCommit(partition);
+        Descendants descendants = new Descendants(log.getSource(), partition, content.commit(), last);
+        CommitHeader newest = descendants.getNewest();
+        boolean isAtLastCommit = last != null && last.hash().equals(newest.hash());
+        InputProgress progress = isAtLastCommit
+                ? FormerPositions.getProgress(log, newest)
+                : markPositions(log, partition, content.identity(), newest.progress());
+        String newer = isAtLastCommit || mayRepeatResults ? null : findNewerProgress(log, partition, progress, last);
+        if (newer != null) {
+            log.printLine(
+                    "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
+                            + " is not ahead of " + newer + ". If no disk is, --repeat-results accepts the newest one");
+            return;
+        }
+        log.applyChange(
+                "write the state of task " + partition + " with input " + DamagedLog.formatPositions(progress)
+                        + " to the changelog, and delete the records before it",
+                () -> {
+                    try (TaskStore store = directory.openTask(content.identity());
+                            OperatorSession session = new OperatorSession(log, partition)) {
+                        session.requireLastCommit(last);
+                        if (!descendants
+                                .readCommits(commit -> applyCommit(log, session, store, commit))
+                                .hash()
+                                .equals(newest.hash())) {
+                            throw new IllegalStateException(
+                                    "the changelog of task " + partition + " has changed; run the command again");
+                        }
+                        List<CommitRecord> records = new ArrayList<>();
+                        store.exportState(session.getChain(), progress, RECORD_BYTES, records::add);
+                        session.commit(records);
+                        session.deleteEarlierRecords();
+                    }
+                });
+    }
+
+    /** A position without a topic ID belongs to the inputs that were pinned together with its disk's changelog. */
+    private static InputProgress markPositions(
+            DamagedLog log, int partition, TaskIdentity disk, InputProgress progress) {
+        Function<String, @Nullable UUID> pinnedIds = FormerTopicIds.parseIds(
+                        log.getControl().getTask(partition).halt())
+                .<Function<String, @Nullable UUID>>map(ids -> ids::get)
+                .orElse(log::getTopicId);
+        TaskIdentity current = log.getSource().getIdentity(partition);
+        UUID changelogId = pinnedIds.apply(log.getTopics().getChangelog());
+        boolean isPinned =
+                changelogId != null && disk.equals(new TaskIdentity(disk.clusterId(), changelogId, partition));
+        return FormerPositions.markPositions(
+                log,
+                progress,
+                isPinned ? pinnedIds : topic -> null,
+                disk.clusterId().equals(current.clusterId()));
+    }
+
+    /** Describes the evidence that the task has committed input which {@code disk} does not cover, or returns null. */
+    private static @Nullable String findNewerProgress(
+            DamagedLog log, int partition, InputProgress disk, @Nullable CommitHeader last) {
+        InputProgress logged = last == null ? null : FormerPositions.getProgress(log, last);
+        if (logged != null
+                && (disk.streamTimeMs() < logged.streamTimeMs()
+                        || !logged.positions().entrySet().stream()
+                                .allMatch(entry -> coversPosition(
+                                        log,
+                                        new TopicPartition(entry.getKey(), partition),
+                                        disk.positions().get(entry.getKey()),
+                                        entry.getValue())))) {
+            return "the log's " + DamagedLog.formatPositions(logged);
+        }
+        Map<String, Long> published = log.findLaterPublishedOffsets(partition, disk);
+        return published.isEmpty() ? null : "the consumer group's " + published;
+    }
+
+    /** A higher offset covers more only if the input still has the history in which the disk read it. */
+    private static boolean coversPosition(
+            DamagedLog log, TopicPartition input, @Nullable InputPosition disk, InputPosition logged) {
+        if (disk == null) {
+            return logged.offset() <= 0;
+        }
+        if (FormerPositions.isFormer(disk) != FormerPositions.isFormer(logged)) {
+            return FormerPositions.isFormer(logged);
+        }
+        long lead = FormerPositions.getOriginalOffset(disk) - FormerPositions.getOriginalOffset(logged);
+        if (lead <= 0 || FormerPositions.isFormer(disk)) {
+            return lead >= 0;
+        }
+        InputPosition unread = InputProbe.findFirstUnread(log, input, disk);
+        return unread != null && unread.offset() > logged.offset();
+    }
+
+    private static void applyCommit(DamagedLog log, OperatorSession session, TaskStore store, CommittedRecord commit) {
+        log.waitUntil("a checkpoint", () -> {
+            store.runMaintenance(log.getScheduling().getNowMs());
+            return !store.isBackpressured();
+        });
+        session.getBarrier().applyEarlierCommit(store, commit);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.attest.recovery;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/** Clears published halts. Each copy is then verified again, and halts again if the cause remains. */
+public final class Resume {
+    private Resume() {}
+
+    /** Moves each position of a former topic to the start of the current one, and then clears the task's halt. */
+    public static void clearHalts(DamagedLog log, List<Integer> partitions, boolean mayRepeatResults) {
+        Repin.requirePinned(log);
+        SortedMap<Integer, CommitHeader> lastCommits = new TreeMap<>();
+        partitions.forEach(partition -> Optional.ofNullable(log.findFinalCommit(partition))
+                .ifPresent(last -> lastCommits.put(partition, last)));
+        if (!mayRepeatResults) {
+            requirePositions(log, partitions, lastCommits);
+        }
+        for (int partition : partitions) {
+            CommitHeader last = lastCommits.get(partition);
+            if (last != null) {
+                InputProgress progress = FormerPositions.getProgress(log, last);
+                SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+                positions.replaceAll((topic, position) -> FormerPositions.isFormer(position)
+                        ? InputProbe.getStart(log, new TopicPartition(topic, partition))
+                        : position);
+                MoveInput.commitProgress(log, partition, last, progress.withPositions(positions));
+            }
+            ControlRecord halt = log.getControl().getTask(partition).halt();
+            if (halt != null) {
+                log.applyChange(
+                        "clear the halt of task " + partition,
+                        () -> log.readBack(log.getControlWriter().appendTombstone(halt)));
+            }
+        }
+    }
+
+    private static void requirePositions(
+            DamagedLog log, List<Integer> partitions, SortedMap<Integer, CommitHeader> lastCommits) {
+        List<Integer> empty = partitions.stream()
+                .filter(partition -> !lastCommits.containsKey(partition))
+                .toList();
+        if (!empty.isEmpty()) {
+            throw new IllegalStateException(
+                    "the changelog has no commit of tasks " + empty
+                            + ", so they would start without state and read their input again. Reseed them first, or pass --repeat-results");
+        }
+        List<Integer> undecided = lastCommits.entrySet().stream()
+                .filter(entry -> FormerPositions.getProgress(log, entry.getValue()).positions().values().stream()
+                        .anyMatch(FormerPositions::isUndecided))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!undecided.isEmpty()) {
+            throw new IllegalStateException(
+                    "tasks " + undecided
+                            + " have input positions of another or an unknown topic ID. Set them with 'attest recover move-input'"
+                            + " and --offset or --keep-offsets, or pass --repeat-results to read those inputs from their start");
+        }
+    }
+}
