@@ -3,10 +3,12 @@ package dev.attest.changelog;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.PositionLostException;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputPosition;
+import dev.attest.store.MissingSchemaException;
 import dev.attest.store.io.ByteReader;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -14,22 +16,38 @@ import org.jspecify.annotations.Nullable;
 /** Reads committed records from a changelog partition: the only source of {@link CommittedRecord}s but the committer. */
 public final class CommitReader implements AutoCloseable {
     private final TopicPartition partition;
-    private final Cursor cursor;
+    private final Changelog changelog;
     private final CommitRecordDecoder decoder = new CommitRecordDecoder();
+    private Cursor cursor;
     private Cursor.@Nullable Batch batch;
     private int nextIndex;
     private long position;
+    private long firstOffset;
     private long readBytes;
     private @Nullable Barrier barrier;
     private boolean hasPassedBarrier;
     private boolean recyclesBatches;
+    private SchemaSearch schemaSearch = SchemaSearch.NOT_STARTED;
+
+    /** The first commit can need the schema of an earlier one. The cursor then goes back, and the position waits for it. */
+    private enum SchemaSearch {
+        NOT_STARTED,
+        READING_BACK,
+        /** The schema's commit was deleted, so the commits up to the next schema count as deleted too. */
+        FAILED,
+        ENDED
+    }
 
     public CommitReader(Changelog changelog, long startOffset) {
         partition = changelog.partition();
         position = startOffset;
-        cursor = changelog
-                .reader()
-                .openCursor(partition, new InputPosition(startOffset, -1), changelog.scheduling()::wake);
+        this.changelog = changelog;
+        cursor = openCursor(startOffset);
+    }
+
+    /** Decodes the commits with the schema of {@code header} without reading back to the commit that carries it. */
+    public void useSchemaOf(CommitHeader header) {
+        decoder.useSchemaOf(header);
     }
 
     /** From now on, only the header of a returned commit stays valid after the next {@link #poll}. */
@@ -72,14 +90,50 @@ public final class CommitReader implements AutoCloseable {
      * @throws LogDamageException if a record is malformed
      */
     public @Nullable CommittedRecord poll() {
+        try {
+            return readNextCommit();
+        } catch (PositionLostException e) {
+            if (schemaSearch != SchemaSearch.READING_BACK) {
+                throw e;
+            }
+            schemaSearch = SchemaSearch.FAILED;
+            moveCursor(position);
+        } catch (MissingSchemaException e) {
+            if (schemaSearch != SchemaSearch.NOT_STARTED) {
+                throw new LogDamageException(partition + " forks or has a gap: " + e.getMessage());
+            }
+            schemaSearch = SchemaSearch.READING_BACK;
+            position = e.getRecordOffset();
+            firstOffset = position;
+            moveCursor(e.getSchemaOffset());
+        }
+        return poll();
+    }
+
+    private Cursor openCursor(long offset) {
+        return changelog.reader().openCursor(partition, new InputPosition(offset, -1), changelog.scheduling()::wake);
+    }
+
+    private void moveCursor(long offset) {
+        cursor.close();
+        cursor = openCursor(offset);
+        batch = null;
+        nextIndex = 0;
+        if (barrier != null) {
+            cursor.expediteFetches();
+        }
+    }
+
+    private @Nullable CommittedRecord readNextCommit() {
         while (batch != null || (batch = cursor.poll()) != null) {
             while (nextIndex < batch.records().size()) {
                 CommittedRecord commit = readRecord(batch.records(), nextIndex++);
-                if (commit != null) {
+                if (commit != null && commit.offset() >= firstOffset) {
+                    schemaSearch = SchemaSearch.ENDED;
                     return commit;
                 }
             }
-            position = batch.next().offset();
+            position = Math.max(firstOffset, batch.next().offset());
             if (recyclesBatches) {
                 cursor.recycleBatch(batch);
             }
@@ -92,7 +146,7 @@ public final class CommitReader implements AutoCloseable {
     private @Nullable CommittedRecord readRecord(FetchedRecords records, int index) {
         long offset = records.getOffset(index);
         int length = records.getValueLength(index);
-        position = offset + 1;
+        position = Math.max(firstOffset, offset + 1);
         if (records.getKeyLength(index) != FetchedRecords.NULL_LENGTH || length == FetchedRecords.NULL_LENGTH) {
             hasPassedBarrier |= barrier != null && barrier.matches(records.get(index));
             return null;
@@ -103,6 +157,11 @@ public final class CommitReader implements AutoCloseable {
             CommitRecordDecoder.Decoded decoded =
                     decoder.addPart(offset, new ByteReader(records.getArray(), start, start + length));
             return decoded == null ? null : new CommittedRecord(decoded.record(), decoded.offset());
+        } catch (MissingSchemaException e) {
+            if (schemaSearch != SchemaSearch.FAILED) {
+                throw e;
+            }
+            return null;
         } catch (CorruptionException e) {
             throw new LogDamageException(
                     partition + " has an unreadable record at offset " + offset + ": " + e.getMessage());

@@ -123,7 +123,9 @@ public final class Follower implements AutoCloseable {
             if (commit == null) {
                 return;
             }
-            if (chain.accept(commit)) {
+            if (!chain.accept(commit)) {
+                store.verifyLastCommit(commit.record());
+            } else {
                 store.apply(commit);
                 appliedCount++;
                 if (rebuildEnd != null
@@ -156,6 +158,9 @@ public final class Follower implements AutoCloseable {
             chain = new ChainCheck(changelog.partition(), last);
             reader = new CommitReader(changelog, startOffset);
             reader.enableRecycling();
+            if (last != null) {
+                reader.useSchemaOf(last.header());
+            }
             reader.expectBarrier(barrier == null ? null : barrier.getBarrier());
         }
     }

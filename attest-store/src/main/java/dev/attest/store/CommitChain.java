@@ -1,12 +1,12 @@
 package dev.attest.store;
 
-import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.CommitEncoder;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of a changelog partition, where an operator's tool appends commits as the holder of a claim.
+ * The end of a changelog partition, where the holder of a claim appends commits.
  *
  * @param parent the last commit, or null to start a chain
  * @param nextOffset an offset at or below that of the next record, and not below the log start
@@ -26,13 +26,18 @@ public record CommitChain(
 
     /** Returns the next commit, which sets the input progress and changes no store. */
     public CommitRecord createProgressCommit(InputProgress progress) {
-        return EncodedCommitRecord.encode(
-                parent,
-                sessionId,
-                claimOffset,
-                progress,
-                parent == null ? getNextPosition() : parent.rebuildStart(),
-                0,
-                List.of());
+        return new CommitEncoder()
+                .encode(
+                        this,
+                        progress,
+                        parent == null ? getNextPosition() : parent.rebuildStart(),
+                        0,
+                        parent == null ? CommitHeader.NO_DIGEST : parent.getStateDigest(),
+                        List.of());
+    }
+
+    /** Returns the format of the next commit. */
+    public FormatVersion getNextVersion() {
+        return minVersion.raiseTo(parent);
     }
 }

@@ -11,6 +11,9 @@ public final class CommitRecordDecoder {
     /** A complete record with a verified hash, and the changelog offset of its first part. */
     public record Decoded(CommitRecord record, long offset) {}
 
+    /** A higher first byte is not a newer format, but text from another producer. */
+    private static final int MAX_VERSION_NUMBER = 31;
+
     private final NameCache names = new NameCache();
     private boolean hasSeenLeadingPart;
     private @Nullable ByteWriter body;
@@ -18,12 +21,21 @@ public final class CommitRecordDecoder {
     private int nextIndex;
     private int nextRemainingCount;
 
+    /** Lets this decoder read the commits that have the schema of {@code header}, without an earlier record. */
+    public void useSchemaOf(CommitHeader header) {
+        CommitHeader.Extension extension = header.extension();
+        if (extension != null) {
+            names.setSchema(extension.schema());
+        }
+    }
+
     /**
      * Adds one part and returns the record that it completes, if any. Parts before the first leading part are skipped,
      * because a reader can start inside a record. The record can keep {@code part}.
      *
      * @throws CorruptionException if a part is malformed or out of order, or the hash does not match
      * @throws UnsupportedFormatException if the format version is newer than this release
+     * @throws MissingSchemaException if decoding must start earlier; the decoder then expects the next record
      */
     public @Nullable Decoded addPart(long offset, byte[] part) {
         return addPart(offset, new ByteReader(part));
@@ -31,11 +43,14 @@ public final class CommitRecordDecoder {
 
     /** Like {@link #addPart(long, byte[])}, for the remaining bytes of {@code input}. */
     public @Nullable Decoded addPart(long offset, ByteReader input) {
-        int version = input.readByte();
-        if (version != EncodedCommitRecord.FORMAT_VERSION) {
-            String message = "the changelog record at offset " + offset + " has format version " + version
-                    + ", but this release reads " + EncodedCommitRecord.FORMAT_VERSION;
-            throw version == 0 ? new CorruptionException(message) : new UnsupportedFormatException(message);
+        int versionNumber = input.readByte();
+        FormatVersion version = FormatVersion.findByNumber(versionNumber);
+        if (version == null) {
+            String message = "the changelog record at offset " + offset + " has format version " + versionNumber
+                    + ", but this release reads 1 and 2";
+            throw versionNumber == 0 || versionNumber > MAX_VERSION_NUMBER
+                    ? new CorruptionException(message)
+                    : new UnsupportedFormatException(message);
         }
         int index = input.readVarInt();
         int remainingCount = input.readVarInt();
@@ -48,7 +63,7 @@ public final class CommitRecordDecoder {
                     + remainingCount + " more, expected part " + nextIndex);
         }
         if (index == 0 && remainingCount == 0) {
-            return new Decoded(EncodedCommitRecord.decode(input, names), offset);
+            return new Decoded(EncodedCommitRecord.decode(version, input, offset, names), offset);
         }
         if (body == null) {
             body = new ByteWriter(input.getRemaining());
@@ -63,6 +78,6 @@ public final class CommitRecordDecoder {
         ByteReader joined = new ByteReader(body.getArray(), 0, body.getLength());
         body = null;
         nextIndex = 0;
-        return new Decoded(EncodedCommitRecord.decode(joined, names), firstOffset);
+        return new Decoded(EncodedCommitRecord.decode(version, joined, firstOffset, names), firstOffset);
     }
 }

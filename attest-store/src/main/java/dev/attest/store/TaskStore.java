@@ -50,6 +50,17 @@ public interface TaskStore extends AutoCloseable {
      */
     void apply(CommittedRecord record);
 
+    /**
+     * Compares the header and the digests of the last commit with {@code logged}, the log's record with that commit's hash.
+     *
+     * @throws CorruptionException if they differ
+     */
+    void verifyLastCommit(CommitRecord logged);
+
+    /** Returns the migration that a complete store needs, or null if it needs none or is not ready for it yet. */
+    @Nullable
+    DigestMigration startDigestMigration();
+
     /** Returns whether the caller must stop adding data until background work has freed memory. */
     boolean isBackpressured();
 

@@ -61,7 +61,7 @@ class CommitRecordDecoderTest {
 
     @Test
     void newerVersionIsUnsupported() {
-        assertThatThrownBy(() -> decoder.addPart(0, new byte[] {2, 0, 0}))
+        assertThatThrownBy(() -> decoder.addPart(0, new byte[] {3, 0, 0}))
                 .isInstanceOf(UnsupportedFormatException.class);
     }
 }

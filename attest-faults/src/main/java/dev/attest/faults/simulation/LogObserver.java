@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class LogObserver implements SimulatedCluster.Listener {
     private final Environment environment;
     private final History history;
+    private final Map<Integer, CommitRecordDecoder> decoders = new HashMap<>();
 
     LogObserver(Environment environment, History history) {
         this.environment = environment;
@@ -61,7 +62,7 @@ final class LogObserver implements SimulatedCluster.Listener {
     }
 
     private void recordTransaction(List<ConsumerRecord<byte[], byte[]>> records) {
-        Map<Integer, CommitRecordDecoder> decoders = new HashMap<>();
+
         SortedMap<Integer, CommitPoint> commits = new TreeMap<>();
         Map<Integer, List<ConsumerRecord<byte[], byte[]>>> outputs = new HashMap<>();
         for (ConsumerRecord<byte[], byte[]> record : records) {

@@ -165,11 +165,11 @@ class FileDamageTest {
     @Test
     void newerManifestIsForeign() {
         byte[] manifest = ORIGINAL.disk().readFile(PopulatedDisk.MANIFEST);
-        Bytes.putInt(manifest, 4, 2);
+        Bytes.putInt(manifest, 4, 3);
         assertFoundAtOpen(
                 replaceFile(PopulatedDisk.MANIFEST, ParserFuzzTest.repairManifest(manifest)),
                 Evidence.Kind.FOREIGN,
-                "format version 2");
+                "format version 3");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.DigestMigration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -59,21 +60,26 @@ final class ModelLog {
                 .sum();
     }
 
-    /** Decodes the commits from {@code startOffset}, which can be inside a record. */
+    /** Returns the decoded commits from {@code startOffset}, which can be inside a record. */
     List<CommittedRecord> readFrom(long startOffset) {
         CommitRecordDecoder decoder = new CommitRecordDecoder();
         List<CommittedRecord> records = new ArrayList<>();
         for (Commit commit : commits) {
             for (int index = 0; index < commit.parts().size(); index++) {
                 long offset = commit.offset() + index;
-                CommitRecordDecoder.Decoded decoded = offset < startOffset
-                        ? null
-                        : decoder.addPart(offset, commit.parts().get(index));
-                if (decoded != null) {
+                CommitRecordDecoder.Decoded decoded =
+                        decoder.addPart(offset, commit.parts().get(index));
+                if (decoded != null && decoded.offset() >= startOffset) {
                     records.add(new CommittedRecord(decoded.record(), decoded.offset()));
                 }
             }
         }
         return records;
+    }
+
+    void completeMigration(DigestMigration migration) {
+        assertThat(readFrom(migration.getStartOffset()).stream()
+                        .anyMatch(commit -> migration.addCommit(commit.record())))
+                .isTrue();
     }
 }

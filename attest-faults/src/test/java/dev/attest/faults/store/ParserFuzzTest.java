@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.sun.management.ThreadMXBean;
+import dev.attest.store.CommitRecord;
 import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
+import dev.attest.store.MissingSchemaException;
 import dev.attest.store.StateReader;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.io.BlockFile;
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Mutates stored bytes and repairs their checksum, so that the mutation reaches the parser. The only allowed failures
- * are the two that name bad data, and allocation stays bounded.
+ * are those that name bad data, and allocation stays bounded.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ParserFuzzTest {
@@ -82,16 +84,15 @@ class ParserFuzzTest {
     void commitRecordParserRefusesCleanly() {
         List<CommittedRecord> records = ORIGINAL.log().readFrom(0);
         runFuzzAttempts(() -> {
-            byte[] part = records.get(random.nextInt(records.size()))
-                    .record()
-                    .encodeParts(1 << 20)
-                    .get(0);
-            int hashStart = part.length - 16;
+            CommitRecord record = records.get(random.nextInt(records.size())).record();
+            byte[] part = record.encodeParts(1 << 20).get(0);
+            int hashStart = part.length - 4;
             mutateBytes(part, 0, random.nextBoolean() ? hashStart : Math.min(hashStart, 200));
-            HashValue128 hash = Hashing.xxh3_128(1).hashBytesTo128Bits(part, 3, hashStart - 3);
-            Bytes.putLong(part, hashStart, hash.getMostSignificantBits());
-            Bytes.putLong(part, hashStart + 8, hash.getLeastSignificantBits());
-            CommitRecordDecoder.Decoded decoded = new CommitRecordDecoder().addPart(0, part);
+            HashValue128 hash = Hashing.xxh3_128(2).hashBytesTo128Bits(part, 3, hashStart - 3);
+            Bytes.putInt(part, hashStart, (int) hash.getLeastSignificantBits());
+            CommitRecordDecoder decoder = new CommitRecordDecoder();
+            decoder.useSchemaOf(record.getHeader());
+            CommitRecordDecoder.Decoded decoded = decoder.addPart(0, part);
             if (decoded != null) {
                 try (StoreProcess process = new StoreProcess(new SimulatedDisk(1), 1)) {
                     process.store.apply(new CommittedRecord(decoded.record(), 0));
@@ -107,7 +108,7 @@ class ParserFuzzTest {
             long startBytes = threads.getCurrentThreadAllocatedBytes();
             try {
                 attempt.run();
-            } catch (CorruptionException | UnsupportedFormatException e) {
+            } catch (CorruptionException | UnsupportedFormatException | MissingSchemaException e) {
                 refusalCount++;
             }
             assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)

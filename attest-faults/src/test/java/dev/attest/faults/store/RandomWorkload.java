@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
+import dev.attest.store.DigestMigration;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
@@ -28,6 +29,7 @@ final class RandomWorkload {
     private ModelState current;
     private ModelState sealedState;
     private CommitRecord sealedRecord;
+    private DigestMigration migration;
 
     /** Catches up with {@code log} and opens a write buffer. */
     RandomWorkload(StoreProcess process, ModelLog log, long seed, int keyCount) {
@@ -52,6 +54,9 @@ final class RandomWorkload {
             CommittedRecord committed = log.append(sealedRecord, sealedState);
             sealedRecord = null;
             process.store.apply(committed);
+            if (random.nextInt(4) == 0) {
+                advanceMigration();
+            }
             runOperations();
             if (random.nextBoolean()) {
                 seal();
@@ -59,12 +64,20 @@ final class RandomWorkload {
         }
     }
 
+    /** Commits continue between the start of a migration and its end. */
+    private void advanceMigration() {
+        if (migration != null) {
+            log.completeMigration(migration);
+        }
+        migration = process.store.startDigestMigration();
+    }
+
     private void seal() {
         sealedState = current.copy();
         SortedMap<String, InputPosition> positions =
                 new TreeMap<>(Map.of("input", new InputPosition(log.getEndOffset(), -1)));
         sealedRecord = buffer.seal(
-                new UUID(random.nextLong(), 0), 7, new InputProgress(positions, current.timeSeconds * 1000));
+                new UUID(0, 0), random.nextLong(), new InputProgress(positions, current.timeSeconds * 1000));
     }
 
     private void runOperations() {

@@ -7,6 +7,7 @@ import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskReport;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares the task store with plain maps across restarts, power losses, rebuilds and exports. */
+/** Compares the task store with plain maps across restarts, power losses, rebuilds, exports and the change of the format version. */
 class StoreModelTest {
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("attest.store.seeds", 24));
@@ -42,6 +43,7 @@ class StoreModelTest {
         for (int round = 0; round < 10; round++) {
             SimulatedDisk disk = disks.get(random.nextInt(2));
             try (StoreProcess process = new StoreProcess(disk.mount(), options, random.nextLong())) {
+                process.store.setMinFormatVersion(round < seed % 8 ? FormatVersion.V1 : FormatVersion.V2);
                 process.assertEvidenceIsTrue(log);
                 if (random.nextInt(4) == 0) {
                     process.store.wipe();
@@ -50,7 +52,8 @@ class StoreModelTest {
                     new RandomWorkload(process, log, random.nextLong(), keyCount).runCommits(random.nextInt(30));
                 }
                 log.getLastState().assertMatches(process.store.readCommitted());
-                appendOperatorCommits(process, log, random.nextInt(8));
+                appendOperatorCommits(
+                        process, log, random.nextInt(8), round + 1 < seed % 8 ? FormatVersion.V1 : FormatVersion.V2);
             }
             if (random.nextBoolean()) {
                 disk.losePower();
@@ -64,10 +67,10 @@ class StoreModelTest {
         }
     }
 
-    private static void appendOperatorCommits(StoreProcess process, ModelLog log, int choice) {
+    private static void appendOperatorCommits(StoreProcess process, ModelLog log, int choice, FormatVersion version) {
         CommitHeader last = log.getLastHeader();
         if (last != null) {
-            CommitChain chain = new CommitChain(last, log.getEndOffset(), new UUID(5, 5), 9);
+            CommitChain chain = new CommitChain(last, log.getEndOffset(), new UUID(5, 5), 9, version);
             InputProgress progress =
                     new InputProgress(new TreeMap<>(), last.progress().streamTimeMs());
             if (choice == 0) {

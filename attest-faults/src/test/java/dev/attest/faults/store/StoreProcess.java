@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
@@ -42,6 +43,7 @@ final class StoreProcess implements AutoCloseable {
         directory = StateDirectories.open(fileSystem, APPLICATION_DIRECTORY, options, jobs::add, random);
         try {
             store = directory.openTask(IDENTITY);
+            store.setMinFormatVersion(FormatVersion.V2);
         } catch (StoreException e) {
             directory.close();
             throw e;
@@ -88,6 +90,9 @@ final class StoreProcess implements AutoCloseable {
     void catchUp(ModelLog log) {
         CommitPoint last = store.getLastCommit();
         List<CommittedRecord> records = log.readFrom(last == null ? log.getRebuildOffset() : last.offset() + 1);
+        if (last != null) {
+            store.verifyLastCommit(log.readFrom(last.offset()).get(0).record());
+        }
         if (last == null && !records.isEmpty()) {
             store.planRebuild(records.get(records.size() - 1).record());
         }

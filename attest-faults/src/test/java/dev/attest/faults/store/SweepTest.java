@@ -3,6 +3,8 @@ package dev.attest.faults.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
@@ -10,8 +12,11 @@ import dev.attest.store.InputProgress;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.commit.CommitEncoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.kv.KeyValueTable;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -90,14 +95,14 @@ class SweepTest {
             putKey(buffer, 2);
             second = (EncodedCommitRecord) buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL);
         }
-        CommitRecord falseBase = EncodedCommitRecord.encode(
-                log.getLastHeader(),
-                new UUID(0, 0),
-                0,
-                InputProgress.INITIAL,
-                new RebuildStart(2, 0),
-                0,
-                second.getSections());
+        CommitRecord falseBase = new CommitEncoder()
+                .encode(
+                        new CommitChain(log.getLastHeader(), log.getEndOffset(), new UUID(0, 0), 0),
+                        InputProgress.INITIAL,
+                        new RebuildStart(2, 0),
+                        0,
+                        second.getHeader().getStateDigest(),
+                        second.getSections());
         try (StoreProcess process = new StoreProcess(new SimulatedDisk(2), 2)) {
             process.store.apply(new CommittedRecord(falseBase, 5));
             assertThatThrownBy(() -> process.store.openWriteBuffer(List.of(TOTALS)))
@@ -123,14 +128,14 @@ class SweepTest {
             // Changes the last byte of the value, but not the digest.
             section.array()[section.end() - 1]++;
             process.store.apply(log.append(
-                    EncodedCommitRecord.encode(
-                            log.getLastHeader(),
-                            new UUID(0, 0),
-                            0,
-                            InputProgress.INITIAL,
-                            log.getLastHeader().rebuildStart(),
-                            0,
-                            List.of(section)),
+                    new CommitEncoder()
+                            .encode(
+                                    new CommitChain(log.getLastHeader(), log.getEndOffset(), new UUID(0, 0), 0),
+                                    InputProgress.INITIAL,
+                                    log.getLastHeader().rebuildStart(),
+                                    0,
+                                    CommitHeader.NO_DIGEST,
+                                    List.of(section)),
                     null));
             WriteBuffer buffer = process.store.openWriteBuffer(List.of(TOTALS));
             RebuildStart start = log.getLastHeader().rebuildStart();
@@ -138,6 +143,49 @@ class SweepTest {
                     .isInstanceOf(CorruptionException.class)
                     .hasMessageContaining("the sweep of store 'totals'");
             assertThat(log.getLastHeader().rebuildStart()).isEqualTo(start);
+        }
+    }
+
+    @Test
+    void wrongSweepOfAnEarlierOwnerIsRepeated() {
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            loadKeys(process, List.of(TOTALS));
+            WriteBuffer lostBuffer = process.store.openWriteBuffer(List.of(TOTALS));
+            EncodedCommitRecord record = null;
+            ByteReader section;
+            do {
+                if (record != null) {
+                    process.store.apply(log.append(record, null));
+                }
+                record = (EncodedCommitRecord) lostBuffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL);
+                section = record.getSections().get(0).openReader();
+                KeyValueTable.readSummary(section);
+                skipSweepStart(section);
+            } while (section.readByte() == 0);
+            skipSweepStart(section);
+            section.readSizedBytes();
+            // Changes the count of the swept entries.
+            section.getArray()[section.getPosition()] ^= 1;
+            CommitHeader header = record.getHeader();
+            process.store.apply(log.append(
+                    new CommitEncoder()
+                            .encode(
+                                    new CommitChain(log.getLastHeader(), log.getEndOffset(), new UUID(0, 0), 0),
+                                    header.progress(),
+                                    header.rebuildStart(),
+                                    0,
+                                    header.getStateDigest(),
+                                    record.getSections()),
+                    null));
+            WriteBuffer buffer = process.store.openWriteBuffer(List.of(TOTALS));
+
+            for (int count = 0;
+                    count < 1000 && log.getLastHeader().rebuildStart().equals(header.rebuildStart());
+                    count++) {
+                commit(process, buffer);
+            }
+
+            assertThat(log.getLastHeader().rebuildStart().sequence()).isGreaterThan(header.sequence());
         }
     }
 
@@ -180,5 +228,10 @@ class SweepTest {
 
     private static byte[] encodeKey(long index) {
         return ByteBuffer.allocate(8).putLong(index).array();
+    }
+
+    private static void skipSweepStart(ByteReader section) {
+        section.readVarLong();
+        section.readVarLong();
     }
 }

@@ -6,28 +6,29 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.CommitSchema;
 import dev.attest.store.CorruptionException;
-import dev.attest.store.InputProgress;
-import dev.attest.store.RebuildStart;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.MissingSchemaException;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.TaggedFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A commit record and its bytes.
  *
  * <pre>
  * part: format version (1), part index, number of later parts, a slice of the body
- * body: header, flags (1), section count, each (store definition, length, section), XXH3-128 of the preceding bytes
+ * body, version 1: header, flags (1), section count, each (store definition, length, section), hash (16)
+ * body, version 2: flags (1), schema or its fingerprint (4), header, each (length, section), tagged fields, the low 4
+ *                  bytes of the hash
  * </pre>
  */
 public final class EncodedCommitRecord implements CommitRecord {
-    public static final int FORMAT_VERSION = 1;
 
     /** The record discards all earlier state, as the first one of an export does. */
     public static final int RESET_FLAG = 1;
@@ -35,10 +36,12 @@ public final class EncodedCommitRecord implements CommitRecord {
     /** The state is incomplete until a later record, as in all but the last one of an export. */
     public static final int CONTINUED_FLAG = 2;
 
-    private static final int MAX_PART_HEADER_BYTES = 11;
-    private static final int HASH_BYTES = 16;
+    /** The record carries its schema, not only the fingerprint. */
+    static final int SCHEMA_FLAG = 4;
 
-    private static final Hasher128 HASHER = Hashing.xxh3_128(FORMAT_VERSION);
+    private static final int MAX_PART_HEADER_BYTES = 11;
+    private static final Hasher128 VERSION_1_HASHER = Hashing.xxh3_128(1);
+    private static final Hasher128 VERSION_2_HASHER = Hashing.xxh3_128(2);
 
     private final byte[] array;
     private final int start;
@@ -47,67 +50,100 @@ public final class EncodedCommitRecord implements CommitRecord {
     private final int flags;
     private final List<TableSection> sections = new ArrayList<>(4);
 
-    private EncodedCommitRecord(byte[] array, int start, int end, CommitHash hash, NameCache names) {
-        this.array = array;
-        this.start = start;
-        this.end = end;
-        ByteReader input = new ByteReader(array, start, end - HASH_BYTES);
-        names.rewind();
-        header = HeaderCodec.readHeader(input, hash, names);
-        flags = input.readVarIntAtMost(RESET_FLAG | CONTINUED_FLAG);
-        for (int count = input.readCount(); count > 0; count--) {
-            StoreDefinition definition = names.readDefinition(input);
-            int sectionStart = input.skip(input.readVarInt());
-            sections.add(new TableSection(definition, array, sectionStart, input.getPosition()));
+    private EncodedCommitRecord(
+            FormatVersion version, ByteReader input, CommitHash hash, long offset, NameCache names) {
+        array = input.getArray();
+        start = input.getPosition();
+        end = start + input.getRemaining() + getHashBytes(version);
+        if (version == FormatVersion.V1) {
+            names.rewind();
+            header = HeaderCodec.readHeader(input, hash, null, names);
+            flags = input.readVarIntAtMost(RESET_FLAG | CONTINUED_FLAG);
+            for (int count = input.readCount(); count > 0; count--) {
+                readSection(names.readDefinition(input), input);
+            }
+        } else {
+            flags = input.readVarIntAtMost(RESET_FLAG | CONTINUED_FLAG | SCHEMA_FLAG);
+            CommitSchema schema =
+                    (flags & SCHEMA_FLAG) != 0 ? SchemaCodec.readSchema(input) : names.findSchema(input.readInt());
+            if (schema == null) {
+                throw new MissingSchemaException(offset, input.readVarLong());
+            }
+            names.setSchema(schema);
+            header = HeaderCodec.readHeader(input, hash, schema, names);
+            for (StoreDefinition definition : schema.stores()) {
+                readSection(definition, input);
+            }
+            TaggedFields.readFrom(input, "a commit record");
         }
         input.requireEnd();
     }
 
-    /** Encodes the child of {@code parent}, or the first commit of a chain if that is null. */
-    public static EncodedCommitRecord encode(
-            @Nullable CommitHeader parent,
-            UUID sessionId,
-            long claimOffset,
-            InputProgress progress,
-            RebuildStart rebuildStart,
-            int flags,
-            List<TableSection> sections) {
-        int capacity = 160;
+    private void readSection(StoreDefinition definition, ByteReader input) {
+        int sectionStart = input.skip(input.readVarInt());
+        sections.add(new TableSection(definition, array, sectionStart, input.getPosition()));
+    }
+
+    /** Ignores the hash in {@code header}. */
+    static EncodedCommitRecord encode(CommitHeader header, int flags, List<TableSection> sections) {
+        int capacity = 256;
         for (TableSection section : sections) {
             capacity += 48 + section.end() - section.start();
         }
         ByteWriter body = new ByteWriter(capacity);
-        HeaderCodec.writeHeader(
-                body,
-                new CommitHeader(
-                        parent == null ? 1 : parent.sequence() + 1,
-                        CommitHash.NONE,
-                        parent == null ? CommitHash.NONE : parent.hash(),
-                        sessionId,
-                        claimOffset,
-                        progress,
-                        rebuildStart));
-        body.writeByte(flags);
-        body.writeVarLong(sections.size());
-        for (TableSection section : sections) {
-            HeaderCodec.writeDefinition(body, section.definition());
-            body.writeVarLong(section.end() - section.start());
-            body.writeBytes(section.array(), section.start(), section.end() - section.start());
+        NameCache names = new NameCache();
+        CommitHeader.Extension extension = header.extension();
+        if (extension == null) {
+            HeaderCodec.writeHeader(body, header);
+            body.writeByte(flags);
+            body.writeVarLong(sections.size());
+            for (TableSection section : sections) {
+                HeaderCodec.writeDefinition(body, section.definition());
+                writeSection(body, section);
+            }
+        } else {
+            body.writeByte(flags);
+            if ((flags & SCHEMA_FLAG) != 0) {
+                SchemaCodec.writeSchema(body, extension.schema());
+            } else {
+                body.writeInt(extension.schema().fingerprint());
+                names.setSchema(extension.schema());
+            }
+            HeaderCodec.writeHeader(body, header);
+            sections.forEach(section -> writeSection(body, section));
+            TaggedFields.EMPTY.writeTo(body);
         }
-        CommitHash hash = computeHash(body.getArray(), 0, body.getLength());
-        HeaderCodec.writeHash(body, hash);
-        return new EncodedCommitRecord(body.getArray(), 0, body.getLength(), hash, new NameCache());
+        ByteReader content = new ByteReader(body.getArray(), 0, body.getLength());
+        CommitHash hash = computeHash(header.getVersion(), content);
+        if (extension == null) {
+            HeaderCodec.writeHash(body, hash);
+        } else {
+            body.writeInt((int) hash.low());
+        }
+        return new EncodedCommitRecord(
+                header.getVersion(), new ByteReader(body.getArray(), 0, content.getRemaining()), hash, 0, names);
+    }
+
+    private static void writeSection(ByteWriter body, TableSection section) {
+        body.writeVarLong(section.end() - section.start());
+        body.writeBytes(section.array(), section.start(), section.end() - section.start());
     }
 
     /** Verifies and parses the remaining bytes of {@code body}, which the record keeps. */
-    public static EncodedCommitRecord decode(ByteReader body, NameCache names) {
-        int start = body.skip(body.getRemaining() - HASH_BYTES);
-        CommitHash actual = computeHash(body.getArray(), start, body.getPosition() - start);
-        CommitHash expected = HeaderCodec.readHash(body);
-        if (!actual.equals(expected)) {
-            throw new CorruptionException("commit record has hash " + actual + ", expected " + expected);
+    public static EncodedCommitRecord decode(FormatVersion version, ByteReader body, long offset, NameCache names) {
+        int start = body.skip(body.getRemaining() - getHashBytes(version));
+        ByteReader content = new ByteReader(body.getArray(), start, body.getPosition());
+        CommitHash actual = computeHash(version, content);
+        if (version == FormatVersion.V1
+                ? !actual.equals(HeaderCodec.readHash(body))
+                : (int) actual.low() != body.readInt()) {
+            throw new CorruptionException("commit record has hash " + actual + ", which differs from the stored one");
         }
-        return new EncodedCommitRecord(body.getArray(), start, body.getPosition(), actual, names);
+        return new EncodedCommitRecord(version, content, actual, offset, names);
+    }
+
+    private static int getHashBytes(FormatVersion version) {
+        return version == FormatVersion.V1 ? 2 * Long.BYTES : Integer.BYTES;
     }
 
     @Override
@@ -142,7 +178,7 @@ public final class EncodedCommitRecord implements CommitRecord {
         List<byte[]> parts = new ArrayList<>(partCount);
         for (int index = 0; index < partCount; index++) {
             ByteWriter prefix = new ByteWriter(24);
-            prefix.writeByte(FORMAT_VERSION);
+            prefix.writeByte(header.getVersion().getNumber());
             prefix.writeVarLong(index);
             prefix.writeVarLong(partCount - 1 - index);
             int sliceStart = start + index * sliceBytes;
@@ -154,8 +190,10 @@ public final class EncodedCommitRecord implements CommitRecord {
         return parts;
     }
 
-    private static CommitHash computeHash(byte[] array, int start, int byteCount) {
-        HashValue128 hash = HASHER.hashBytesTo128Bits(array, start, byteCount);
+    private static CommitHash computeHash(FormatVersion version, ByteReader content) {
+        Hasher128 hasher = version == FormatVersion.V1 ? VERSION_1_HASHER : VERSION_2_HASHER;
+        HashValue128 hash =
+                hasher.hashBytesTo128Bits(content.getArray(), content.getPosition(), content.getRemaining());
         return new CommitHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.store.commit;
 
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitSchema;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -14,41 +15,62 @@ import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The fields that commit records and manifests share. */
 public final class HeaderCodec {
     private static final int KEY_VALUE = 1;
     private static final int WINDOWED_SET = 2;
+    private static final UUID NO_SESSION = new UUID(0, 0);
 
     private HeaderCodec() {}
 
-    /** Writes every field of {@code header} but its own hash. */
+    /** Writes every field of {@code header} but its own hash and its schema. */
     public static void writeHeader(ByteWriter output, CommitHeader header) {
+        CommitHeader.Extension extension = header.extension();
+        if (extension != null) {
+            output.writeVarLong(extension.schemaOffset());
+        }
         output.writeVarLong(header.sequence());
         writeHash(output, header.parentHash());
-        output.writeUuid(header.sessionId());
+        if (extension == null) {
+            output.writeUuid(header.sessionId());
+        }
         output.writeSignedVarLong(header.claimOffset());
         output.writeSignedVarLong(header.progress().streamTimeMs());
-        output.writeVarLong(header.progress().positions().size());
+        if (extension == null) {
+            output.writeVarLong(header.progress().positions().size());
+        }
         header.progress().positions().forEach((topic, position) -> {
-            output.writeString(topic);
+            if (extension == null) {
+                output.writeString(topic);
+            }
             output.writeVarLong(position.offset());
             output.writeSignedVarLong(position.leaderEpoch());
         });
         output.writeVarLong(header.sequence() - header.rebuildStart().sequence());
         output.writeVarLong(header.rebuildStart().offset());
+        if (extension != null) {
+
+            output.writeLong(extension.stateDigest());
+        }
     }
 
-    public static CommitHeader readHeader(ByteReader input, CommitHash hash, NameCache names) {
+    /** {@code schema} is null in format version 1. */
+    public static CommitHeader readHeader(
+            ByteReader input, CommitHash hash, @Nullable CommitSchema schema, NameCache names) {
+        long schemaOffset = schema == null ? 0 : input.readVarLong();
         long sequence = input.readVarLong();
         CommitHash parentHash = readHash(input);
-        UUID sessionId = input.readUuid();
+        UUID sessionId = schema == null ? input.readUuid() : NO_SESSION;
         long claimOffset = input.readSignedVarLong();
         long streamTimeMs = input.readSignedVarLong();
         SortedMap<String, InputPosition> positions = new TreeMap<>();
-        for (int count = input.readCount(); count > 0; count--) {
+        int topicCount = schema == null ? input.readCount() : schema.topics().size();
+        for (int index = 0; index < topicCount; index++) {
             positions.put(
-                    names.readTopic(input), new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
+                    schema == null ? names.readTopic(input) : schema.topics().get(index),
+                    new InputPosition(input.readVarLong(), (int) input.readSignedVarLong()));
         }
         long rebuildAge = input.readVarLong();
         if (rebuildAge < 0 || rebuildAge >= sequence) {
@@ -62,7 +84,8 @@ public final class HeaderCodec {
                 sessionId,
                 claimOffset,
                 new InputProgress(Collections.unmodifiableSortedMap(positions), streamTimeMs),
-                new RebuildStart(sequence - rebuildAge, input.readVarLong()));
+                new RebuildStart(sequence - rebuildAge, input.readVarLong()),
+                schema == null ? null : new CommitHeader.Extension(schema, schemaOffset, input.readLong()));
     }
 
     public static void writeHash(ByteWriter output, CommitHash hash) {

@@ -1,16 +1,30 @@
 package dev.attest.store.commit;
 
+import dev.attest.store.CommitSchema;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.io.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the topic names and store definitions of commit records, which are nearly always the previous record's. */
 public final class NameCache {
+    private @Nullable CommitSchema schema;
+
     private final Fields<String> topics = new Fields<>(ByteReader::readString);
     private final Fields<StoreDefinition> definitions = new Fields<>(HeaderCodec::readDefinition);
+
+    /** Sets the schema that the next records of format version 2 can refer to. */
+    public void setSchema(CommitSchema newSchema) {
+        schema = newSchema;
+    }
+
+    @Nullable
+    CommitSchema findSchema(int fingerprint) {
+        return schema != null && schema.fingerprint() == fingerprint ? schema : null;
+    }
 
     /** Expects the first topic and the first definition of a record next. */
     void rewind() {

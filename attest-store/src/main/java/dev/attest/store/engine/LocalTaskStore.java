@@ -5,6 +5,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
+import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
@@ -14,9 +15,9 @@ import dev.attest.store.StoreException;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.commit.CommitEncoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.io.FileReference;
-import dev.attest.store.kv.KeyValueTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -35,6 +36,7 @@ final class LocalTaskStore implements TaskStore {
     private Maintenance maintenance;
     private @Nullable TaskWriteBuffer buffer;
     private CopyRole role = CopyRole.STANDBY;
+    private FormatVersion minVersion = FormatVersion.V1;
 
     /** Why only {@link #wipe} and {@link #close} are allowed, if so. */
     private @Nullable String failure;
@@ -116,7 +118,7 @@ final class LocalTaskStore implements TaskStore {
 
     @Override
     public void setMinFormatVersion(FormatVersion version) {
-        // Only version 1 has an encoder yet.
+        minVersion = version;
     }
 
     @Override
@@ -149,6 +151,17 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public void verifyLastCommit(CommitRecord logged) {
+        runOrFail(() -> TaskInspector.verifyAgainstLog(state.describeContent(identity), logged));
+    }
+
+    @Override
+    public @Nullable DigestMigration startDigestMigration() {
+        requireComplete();
+        return TaskMigration.startMigration(state);
+    }
+
+    @Override
     public boolean isBackpressured() {
         return maintenance.policy.isBackpressured();
     }
@@ -166,9 +179,7 @@ final class LocalTaskStore implements TaskStore {
     @Override
     public boolean prepareWriteBuffer() {
         requireUsable();
-        boolean mustWait = state.isComplete()
-                && state.getStores().stream()
-                        .anyMatch(store -> store.table() instanceof KeyValueTable table && table.isVerificationSlow());
+        boolean mustWait = state.isVerificationSlow();
         maintenance.setVerificationAwaited(mustWait);
         if (mustWait) {
             requestCheckpoint();
@@ -180,7 +191,8 @@ final class LocalTaskStore implements TaskStore {
     public WriteBuffer openWriteBuffer(List<StoreDefinition> definitions) {
         requireComplete();
         dropBuffer();
-        runOrFail(() -> buffer = new TaskWriteBuffer(state, definitions));
+        runOrFail(() -> buffer = new TaskWriteBuffer(
+                state, definitions, new CommitEncoder(shared.options().sweepSlackBytes()), () -> minVersion));
         return Objects.requireNonNull(buffer);
     }
 

@@ -165,6 +165,9 @@ final class Maintenance {
     }
 
     private void startFlush() {
+        if (!state.isVerificationSlow()) {
+            state.verifyDigest();
+        }
         frozen = captureCheckpoint();
         flush = createJob(frozen.stores().stream()
                 .map(store -> store.table().prepareFlush())
@@ -285,7 +288,9 @@ final class Maintenance {
         List<Manifest.TableEntry> tables = new ArrayList<>();
         for (TaskState.Store store : checkpoint.stores()) {
             ByteWriter section = new ByteWriter(256);
-            store.table().writeManifest(section);
+            store.table()
+                    .writeManifest(
+                            section, checkpoint.range().lastCommit().header().getVersion());
             tables.add(new Manifest.TableEntry(
                     store.definition(),
                     store.table().getFiles().stream()

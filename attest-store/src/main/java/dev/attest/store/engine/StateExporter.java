@@ -4,21 +4,24 @@ import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.RebuildStart;
+import dev.attest.store.commit.CommitEncoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Writes a task's committed state as commit records that need no earlier record. */
 final class StateExporter {
-    private final CommitChain chain;
+    /** Every record carries its schema, because the offsets of all but the first are unknown. */
+    private final CommitEncoder encoder = new CommitEncoder(0);
+
     private final InputProgress progress;
     private final RebuildStart rebuildStart;
     private final Consumer<CommitRecord> records;
-    private @Nullable CommitHeader parent;
+    private CommitChain chain;
     private int resetFlag = EncodedCommitRecord.RESET_FLAG;
     private List<TableSection> pendingSections = List.of();
 
@@ -26,7 +29,7 @@ final class StateExporter {
         this.chain = chain;
         this.progress = progress;
         this.records = records;
-        parent = chain.parent();
+
         rebuildStart = chain.getNextPosition();
     }
 
@@ -43,34 +46,36 @@ final class StateExporter {
                     "stream time " + progress.streamTimeMs() + " is before that of the state, "
                             + lastCommit.header().progress().streamTimeMs());
         }
-        StateExporter exporter = new StateExporter(chain, progress, records);
+        state.verifyDigest();
+        FormatVersion version = chain.getNextVersion().raiseTo(lastCommit == null ? null : lastCommit.header());
+        StateExporter exporter = new StateExporter(
+                new CommitChain(chain.parent(), chain.nextOffset(), chain.sessionId(), chain.claimOffset(), version),
+                progress,
+                records);
+        long stateDigest = 0;
         for (TaskState.Store store : state.getStores()) {
-            store.table()
+            long tableDigest = store.table()
                     .exportSections(
                             targetBytes,
+                            version,
                             section -> exporter.addSection(
                                     new TableSection(store.definition(), section, 0, section.length)));
+            stateDigest += TaskState.computeDigestTerm(store.definition().name(), tableDigest);
         }
-        exporter.emitRecord(0);
+        exporter.emitRecord(0, stateDigest);
     }
 
     private void addSection(TableSection section) {
         if (!pendingSections.isEmpty()) {
-            emitRecord(EncodedCommitRecord.CONTINUED_FLAG);
+            emitRecord(EncodedCommitRecord.CONTINUED_FLAG, CommitHeader.NO_DIGEST);
         }
         pendingSections = List.of(section);
     }
 
-    private void emitRecord(int flags) {
-        CommitRecord record = EncodedCommitRecord.encode(
-                parent,
-                chain.sessionId(),
-                chain.claimOffset(),
-                progress,
-                rebuildStart,
-                resetFlag | flags,
-                pendingSections);
-        parent = record.getHeader();
+    private void emitRecord(int flags, long stateDigest) {
+        CommitRecord record =
+                encoder.encode(chain, progress, rebuildStart, resetFlag | flags, stateDigest, pendingSections);
+        chain = new CommitChain(record.getHeader(), chain.nextOffset(), chain.sessionId(), chain.claimOffset());
         resetFlag = 0;
         records.accept(record);
     }

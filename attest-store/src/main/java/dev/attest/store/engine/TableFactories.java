@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.io.BlockFile;
@@ -41,9 +42,9 @@ final class TableFactories implements AutoCloseable {
         return getFactory(definition).createTable(createContext(definition));
     }
 
-    Table openTable(Manifest.TableEntry entry, List<BlockFile> files) {
+    Table openTable(Manifest.TableEntry entry, List<BlockFile> files, FormatVersion version) {
         return getFactory(entry.definition())
-                .openTable(createContext(entry.definition()), new ByteReader(entry.section()), files);
+                .openTable(createContext(entry.definition()), new ByteReader(entry.section()), files, version);
     }
 
     void setMemoryPriority(MemoryAccount.Priority priority) {

@@ -1,14 +1,23 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.FileSystem;
+import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.set.WindowedSetFactory;
 import dev.attest.store.table.TableSummary;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +54,33 @@ public final class TaskInspector {
         return checkTask(identity.partition(), actual -> identity, true);
     }
 
+    /**
+     * Compares what a copy states about its last commit with {@code logged}, the log's record with that commit's hash.
+     *
+     * @throws CorruptionException if the header, which has the state digest, or a store's count and digest differs
+     */
+    public static void verifyAgainstLog(TaskReport.Content content, CommitRecord logged) {
+        if (!content.commit().header().equals(logged.getHeader())) {
+            throw new CorruptionException(
+                    "the copy has " + content.commit().header() + ", but the log has " + logged.getHeader());
+        }
+        Map<StoreDefinition, TableSummary> summaries = new HashMap<>();
+        content.stores()
+                .forEach(store ->
+                        summaries.put(store.definition(), new TableSummary(store.entryCount(), store.digest())));
+        for (TableSection section :
+                content.isComplete() ? ((EncodedCommitRecord) logged).getSections() : List.<TableSection>of()) {
+            TableSummary expected = section.definition().kind() == StoreDefinition.Kind.KEY_VALUE
+                    ? KeyValueTable.readSummary(section.openReader())
+                    : WindowedSetFactory.readSummary(section.openReader());
+            TableSummary actual = summaries.get(section.definition());
+            if (!expected.equals(actual)) {
+                throw new CorruptionException(
+                        "store '" + section.definition().name() + "' has " + actual + ", but the log has " + expected);
+            }
+        }
+    }
+
     private TaskReport checkTask(int partition, Function<TaskIdentity, TaskIdentity> expectedIdentity, boolean isDeep) {
         TaskDirectory directory = new TaskDirectory(fileSystem, applicationDirectory, partition);
         List<BlockFile> files = new ArrayList<>();
@@ -56,6 +92,7 @@ public final class TaskInspector {
                     files.add(file);
                     return file;
                 });
+                state.verifyDigest();
                 if (isDeep) {
                     files.forEach(
                             file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
@@ -63,13 +100,7 @@ public final class TaskInspector {
                         state.getStores().forEach(store -> store.table().verifyContent());
                     }
                 }
-                content.set(new TaskReport.Content(
-                        manifest.identity(),
-                        manifest.getCommit(),
-                        manifest.range().isComplete(),
-                        state.getStores().stream()
-                                .map(TaskInspector::describeStore)
-                                .toList()));
+                content.set(state.describeContent(manifest.identity()));
             });
             return new TaskReport(partition, evidence, content.get());
         } finally {
@@ -77,7 +108,7 @@ public final class TaskInspector {
         }
     }
 
-    private static TaskReport.StoreContent describeStore(TaskState.Store store) {
+    static TaskReport.StoreContent describeStore(TaskState.Store store) {
         List<BlockFile> files = store.table().getFiles();
         TableSummary summary = store.table().getSummary();
         return new TaskReport.StoreContent(

@@ -1,10 +1,14 @@
 package dev.attest.store.engine;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskReport;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.WindowedSetReader;
 import dev.attest.store.commit.EncodedCommitRecord;
@@ -20,6 +24,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +66,50 @@ final class TaskState implements StateReader, AutoCloseable {
     void loadManifest(Manifest manifest, Function<FileReference, BlockFile> fileOpener) {
         for (Manifest.TableEntry entry : manifest.tables()) {
             Table table = factories.openTable(
-                    entry, entry.files().stream().map(fileOpener).toList());
+                    entry, entry.files().stream().map(fileOpener).toList(), manifest.getVersion());
             stores.put(entry.definition().name(), new Store(entry.definition(), table));
         }
         range = manifest.range();
+        if (!isVerificationSlow()) {
+            verifyDigest();
+        }
+    }
+
+    /** Returns the term that the store {@code name} with {@code tableDigest} adds to a state digest. */
+    static long computeDigestTerm(String name, long tableDigest) {
+        return Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashCharsToLong(name), tableDigest);
+    }
+
+    boolean isVerificationSlow() {
+        return isComplete()
+                && stores.values().stream().anyMatch(store -> store.table().isVerificationSlow());
+    }
+
+    /** Throws {@link CorruptionException} if the state is complete, and its stores lack the digest of its last commit. */
+    void verifyDigest() {
+        if (range == null
+                || !range.isComplete()
+                || range.lastCommit().header().getStateDigest() == CommitHeader.NO_DIGEST) {
+            return;
+        }
+        long digest = 0;
+        for (Store store : stores.values()) {
+            digest += computeDigestTerm(store.definition().name(), store.table().computeDigest());
+        }
+        CommitHeader header = range.lastCommit().header();
+        if (digest != header.getStateDigest()) {
+            throw new CorruptionException("the stores %s have the state digest %016x, but commit %d has %016x"
+                    .formatted(stores.keySet(), digest, header.sequence(), header.getStateDigest()));
+        }
+    }
+
+    /** Describes a state that has a commit. */
+    TaskReport.Content describeContent(TaskIdentity identity) {
+        return new TaskReport.Content(
+                identity,
+                Objects.requireNonNull(getLastCommit()),
+                isComplete(),
+                stores.values().stream().map(TaskInspector::describeStore).toList());
     }
 
     @Nullable
@@ -116,8 +161,12 @@ final class TaskState implements StateReader, AutoCloseable {
     /** Applies {@code sections} of {@code record}. {@code sealer} is the buffer that sealed it, if any. */
     void apply(EncodedCommitRecord record, long offset, List<TableSection> sections, @Nullable TaskWriteBuffer sealer) {
         CommitHeader header = record.getHeader();
-        TableCommit commit =
-                new TableCommit(header.sequence(), offset, header.progress().streamTimeMs());
+        CommitHeader.Extension extension = header.extension();
+        TableCommit commit = new TableCommit(
+                header.sequence(),
+                extension == null ? offset : extension.schemaOffset(),
+                header.progress().streamTimeMs(),
+                header.getVersion());
         for (TableSection section : sections) {
             StoreDefinition definition = section.definition();
             Store store = stores.get(definition.name());

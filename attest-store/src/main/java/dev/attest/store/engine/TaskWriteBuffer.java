@@ -1,9 +1,11 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.RebuildStart;
@@ -11,6 +13,7 @@ import dev.attest.store.StoreDefinition;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.commit.CommitEncoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.ByteWriter;
@@ -24,18 +27,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The uncommitted layers of all tables of one task, and the commit record that seals them. */
 final class TaskWriteBuffer implements WriteBuffer {
     private final TaskState state;
     private final Map<String, TaskState.Store> stores = new LinkedHashMap<>();
+    private final CommitEncoder encoder;
+    private final Supplier<FormatVersion> minVersion;
     private final int[] previousSectionBytes;
     private @Nullable CommitHash sealedHash;
     private long previousNewBytes;
     private boolean isDropped;
 
-    TaskWriteBuffer(TaskState state, List<StoreDefinition> definitions) {
+    TaskWriteBuffer(
+            TaskState state,
+            List<StoreDefinition> definitions,
+            CommitEncoder encoder,
+            Supplier<FormatVersion> minVersion) {
+        state.verifyDigest();
+        this.encoder = encoder;
+        this.minVersion = minVersion;
         this.state = state;
         previousSectionBytes = new int[definitions.size()];
         // Windowed sets are sealed first, because their rebuild start paces the sweeps.
@@ -113,9 +126,17 @@ final class TaskWriteBuffer implements WriteBuffer {
                     isDropped ? "the write buffer was dropped" : "the previous sealed record was not applied");
         }
         CommitPoint parent = state.getLastCommit();
-        TableCommit commit = parent == null
-                ? new TableCommit(1, 0, progress.streamTimeMs())
-                : new TableCommit(parent.header().sequence() + 1, parent.offset() + 1, progress.streamTimeMs());
+        CommitChain chain = parent == null
+                ? new CommitChain(null, 0, sessionId, claimOffset, minVersion.get())
+                : new CommitChain(parent.header(), parent.offset() + 1, sessionId, claimOffset, minVersion.get());
+        TableCommit commit = new TableCommit(
+                chain.getNextPosition().sequence(),
+                encoder.getStartOffset(chain),
+                progress.streamTimeMs(),
+                chain.getNextVersion());
+        // The new digest derives from those in memory, so damage to them would reach the changelog.
+        state.verifyDigest();
+        long stateDigest = 0;
         RebuildStart rebuildStart = commit.asRebuildStart();
         long windowStartSequence = commit.sequence();
         long sweptBytes = 0;
@@ -134,6 +155,8 @@ final class TaskWriteBuffer implements WriteBuffer {
             if (start.sequence() < rebuildStart.sequence()) {
                 rebuildStart = start;
             }
+            stateDigest += TaskState.computeDigestTerm(
+                    store.definition().name(), store.table().computeSealedDigest());
             previousSectionBytes[sections.size()] = section.getLength();
             sections.add(new TableSection(store.definition(), section.getArray(), 0, section.getLength()));
         }
@@ -143,8 +166,7 @@ final class TaskWriteBuffer implements WriteBuffer {
                     ? previous
                     : new RebuildStart(rebuildStart.sequence(), Math.max(rebuildStart.offset(), previous.offset()));
         }
-        EncodedCommitRecord record = EncodedCommitRecord.encode(
-                parent == null ? null : parent.header(), sessionId, claimOffset, progress, rebuildStart, 0, sections);
+        EncodedCommitRecord record = encoder.encode(chain, progress, rebuildStart, 0, stateDigest, sections);
         previousNewBytes = record.getByteCount() - sweptBytes;
         sealedHash = record.getHeader().hash();
         return record;

@@ -1,6 +1,8 @@
 package dev.attest.store.io;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.StoreException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,8 +12,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +28,17 @@ import org.slf4j.LoggerFactory;
  * block:  payload (4,092 bytes; fewer in the last block), CRC32C(file ID, block index, payload)
  * footer: magic (4), format version (4), file ID (8), payload length (8), CRC32C of the block checksums (4)
  * </pre>
+ *
+ * In format version 2 a <em>label</em> replaces the payload length: the hash of the digests that the manifest states for the
+ * file. A manifest therefore cannot assign one file's digests to another.
  */
 public final class BlockFile implements AutoCloseable {
     public static final int BLOCK_BYTES = 4096;
     public static final int PAYLOAD_BYTES = BLOCK_BYTES - 4;
     static final int FOOTER_BYTES = 28;
     private static final int MAGIC = 0x4E555241;
-    private static final int FORMAT_VERSION = 1;
+    private static final int VERSION_OFFSET = 4;
+    private static final int LABEL_OFFSET = 16;
     private static final int MAX_BLOCKS_PER_READ = 16;
     private static final int CHECKSUM_PREFIX_BYTES = 16;
     private static final Logger LOG = LoggerFactory.getLogger(BlockFile.class);
@@ -37,6 +46,7 @@ public final class BlockFile implements AutoCloseable {
     private final Path path;
     private final FileReference reference;
     private final FileSystem.ReadableFile file;
+    private volatile OptionalLong label = OptionalLong.empty();
 
     private BlockFile(Path path, FileReference reference, FileSystem.ReadableFile file) {
         this.path = path;
@@ -65,6 +75,26 @@ public final class BlockFile implements AutoCloseable {
 
     public FileReference getReference() {
         return reference;
+    }
+
+    public boolean hasLabel() {
+        return label.isPresent();
+    }
+
+    /** Throws {@link CorruptionException} if the file has the label of other digests than {@code digests} writes. */
+    public void verifyLabel(Consumer<ByteWriter> digests) {
+        if (hasLabel() && !label.equals(computeLabel(digests))) {
+            throw new CorruptionException(path + " does not have the digests that the manifest states");
+        }
+    }
+
+    static OptionalLong computeLabel(@Nullable Consumer<ByteWriter> digests) {
+        if (digests == null) {
+            return OptionalLong.empty();
+        }
+        ByteWriter bytes = new ByteWriter(256);
+        digests.accept(bytes);
+        return OptionalLong.of(Hashing.xxh3_64().hashBytesToLong(bytes.getArray(), 0, bytes.getLength()));
     }
 
     public long getLength() {
@@ -208,12 +238,12 @@ public final class BlockFile implements AutoCloseable {
         checksum.update(prefix, 0, prefix.length);
     }
 
-    static byte[] encodeFooter(FileReference reference) {
+    static byte[] encodeFooter(FileReference reference, OptionalLong label) {
         ByteWriter footer = new ByteWriter(FOOTER_BYTES);
         footer.writeInt(MAGIC);
-        footer.writeInt(FORMAT_VERSION);
+        footer.writeInt((label.isPresent() ? FormatVersion.V2 : FormatVersion.V1).getNumber());
         footer.writeLong(reference.id());
-        footer.writeLong(reference.length());
+        footer.writeLong(label.orElse(reference.length()));
         footer.writeInt(reference.checksum());
         return footer.toByteArray();
     }
@@ -225,7 +255,10 @@ public final class BlockFile implements AutoCloseable {
         }
         byte[] actual = new byte[FOOTER_BYTES];
         file.read(ByteBuffer.wrap(actual), length - FOOTER_BYTES);
-        byte[] expected = encodeFooter(reference);
+        if (Bytes.getInt(actual, VERSION_OFFSET) == FormatVersion.V2.getNumber()) {
+            label = OptionalLong.of(Bytes.getLong(actual, LABEL_OFFSET));
+        }
+        byte[] expected = encodeFooter(reference, label);
         if (!Arrays.equals(actual, expected)) {
             throw new CorruptionException(path + " has footer " + HexFormat.of().formatHex(actual) + ", expected "
                     + HexFormat.of().formatHex(expected));

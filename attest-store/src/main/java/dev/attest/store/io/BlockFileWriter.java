@@ -4,6 +4,7 @@ import dev.attest.store.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,11 +81,17 @@ public final class BlockFileWriter {
 
     /** Writes the footer, syncs the content and opens the file for reading. */
     public BlockFile finish() {
+        return finish(null);
+    }
+
+    /** Like {@link #finish()}. Unless {@code digests} is null, the file has format version 2 and their label. */
+    public BlockFile finish(@Nullable Consumer<ByteWriter> digests) {
         if (blockLength > 0) {
             endBlock();
         }
         FileReference reference = new FileReference(id, position, (int) fileChecksum.getValue());
-        buffer.writeBytes(BlockFile.encodeFooter(reference), 0, BlockFile.FOOTER_BYTES);
+        buffer.writeBytes(
+                BlockFile.encodeFooter(reference, BlockFile.computeLabel(digests)), 0, BlockFile.FOOTER_BYTES);
         appendBuffer();
         try {
             file.sync();

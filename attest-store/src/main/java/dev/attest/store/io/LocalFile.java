@@ -25,7 +25,8 @@ final class LocalFile implements FileSystem.ReadableFile, FileSystem.WritableFil
     private long appendPosition;
 
     LocalFile(Path path, OpenOption... options) throws IOException {
-        channel = AsynchronousFileChannel.open(path, Set.of(options), CALLING_THREAD);
+        channel = AsynchronousFileChannel.open(
+                path, Set.of(options), CALLING_THREAD, OwnerOnlyAccess.getFileAttributes(path));
     }
 
     @Override

@@ -38,9 +38,12 @@ public final class LocalFileSystem implements FileSystem {
         ParallelReads.runReads(readCount, read, READ_THREADS, System::nanoTime);
     }
 
+    /** Afterwards {@code directory} and its content are accessible to their owner only, also if they existed. */
     @Override
     public void createDirectories(Path directory) throws IOException {
-        Files.createDirectories(directory);
+        Files.createDirectories(directory, OwnerOnlyAccess.getDirectoryAttributes(directory));
+
+        OwnerOnlyAccess.restrictTree(directory);
     }
 
     @Override

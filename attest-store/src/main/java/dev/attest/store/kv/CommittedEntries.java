@@ -1,7 +1,10 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.JobContext;
 import dev.attest.store.table.MemoryAccount;
@@ -116,8 +119,19 @@ final class CommittedEntries implements KeyValueReader {
         return committedEnd - frozenEnd;
     }
 
-    /** Freezes the memtable. The job calls {@code onInstall} last. */
-    TableJob prepareFlush(Runnable onInstall) {
+    /** Writes one entry again, if there is any, so that the next flush has a run to record its transition in. */
+    void rewriteFirstEntry() {
+        EntryCursor cursor = openCursor(Bytes.EMPTY);
+        if (cursor.advance()) {
+            ByteWriter entry = new ByteWriter(64);
+            Entries.writeEntry(entry, cursor.getKey(), cursor.getValue());
+            applyEntries(new ByteReader(entry.toByteArray()));
+        }
+    }
+
+    /** Freezes the memtable, after which the store has {@code digest}. The job calls {@code onInstall} last. */
+    TableJob prepareFlush(long digest, FormatVersion version, Runnable onInstall) {
+        StateTransition transition = new StateTransition(runs.getLastDigest(), digest);
         FrozenMemtable frozen = new FrozenMemtable(log.createSnapshot(), frozenEnd, committedEnd);
         boolean hasOlderRuns = !runs.copyRuns().isEmpty();
         frozenEnd = committedEnd;
@@ -131,7 +145,8 @@ final class CommittedEntries implements KeyValueReader {
 
             @Override
             public void run(JobContext context) {
-                output = RunWriter.writeRun(context, frozen.openCursor(), hasOlderRuns);
+                output = RunWriter.writeRun(
+                        context, frozen.openCursor(), hasOlderRuns, transition, version != FormatVersion.V1);
             }
 
             @Override

@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -46,6 +47,10 @@ final class ContentSummary {
         entryCount += sign;
         byteCount += sign * (2L + keyAndValueBytes);
         digest += sign * entryDigest;
+    }
+
+    long computeHash() {
+        return Hashing.xxh3_64().hashLongLongLongToLong(entryCount, byteCount, digest);
     }
 
     ContentSummary copy() {

@@ -1,5 +1,7 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.RebuildStart;
@@ -30,6 +32,8 @@ public final class KeyValueTable implements Table {
     private SweepState state = new SweepState(new ContentSummary(), new RebuildStart(0, 0));
     private SweepState flushedState = state;
 
+    private FormatVersion version = FormatVersion.V1;
+    private long lastSequence;
     private long firstNeededSequence;
 
     /** The first commit whose section is applied, or 0 before the first section. It is ahead while a rebuild skips. */
@@ -58,9 +62,10 @@ public final class KeyValueTable implements Table {
             }
 
             @Override
-            public Table openTable(TableContext context, ByteReader section, List<BlockFile> files) {
+            public Table openTable(
+                    TableContext context, ByteReader section, List<BlockFile> files, FormatVersion version) {
                 KeyValueTable table = new KeyValueTable(context, fileSystem, seed);
-                table.readManifest(section, files);
+                table.readManifest(section, files, version);
                 return table;
             }
         };
@@ -69,6 +74,12 @@ public final class KeyValueTable implements Table {
     /** Returns the start of the last complete sweep, from the section of commit {@code sequence}. */
     public static RebuildStart readRebuildStart(ByteReader section, long sequence) {
         return SweepState.readFrom(section, sequence).getRebuildStart();
+    }
+
+    /** Returns the count and digest that {@code section} states. */
+    public static TableSummary readSummary(ByteReader section) {
+        ContentSummary content = ContentSummary.readFrom(section);
+        return new TableSummary(content.entryCount, content.digest);
     }
 
     /** Makes a new table ignore the sections before commit {@code sequence}, at which a complete sweep starts. */
@@ -85,7 +96,7 @@ public final class KeyValueTable implements Table {
         return baseSequence != 0 && baseSequence <= state.getRebuildStart().sequence();
     }
 
-    /** Returns whether {@link #verifyRebuild} would delay the other tasks of this thread noticeably. */
+    @Override
     public boolean isVerificationSlow() {
         return !isVerified && state.content.byteCount > context.options().memtableBytes() / 4;
     }
@@ -133,7 +144,12 @@ public final class KeyValueTable implements Table {
         if (baseSequence == 0) {
             baseSequence = Math.max(commit.sequence(), firstNeededSequence);
             isVerified = isSealedLayer;
+        } else if (commit.version() != version) {
+            // A manifest of version 1 had no transitions, so only a scan shows that its runs have the logged digest.
+            isVerified = false;
         }
+        version = commit.version();
+        lastSequence = commit.sequence();
         if (isSealedLayer) {
             state = getLayers().commitSealedLayer();
         } else if (commit.sequence() >= baseSequence) {
@@ -141,6 +157,9 @@ public final class KeyValueTable implements Table {
             committed.applyEntries(section.readSizedSlice());
             if (!wasComplete) {
                 committed.applyEntries(section);
+                if (isComplete() && committed.getMemtableBytes() == 0) {
+                    committed.rewriteFirstEntry();
+                }
             }
         }
     }
@@ -148,6 +167,16 @@ public final class KeyValueTable implements Table {
     @Override
     public TableSummary getSummary() {
         return new TableSummary(state.content.entryCount, state.content.digest);
+    }
+
+    @Override
+    public long computeDigest() {
+        return state.content.computeHash();
+    }
+
+    @Override
+    public long computeSealedDigest() {
+        return getLayers().getSealedState().content.computeHash();
     }
 
     @Override
@@ -196,7 +225,9 @@ public final class KeyValueTable implements Table {
     @Override
     public TableJob prepareFlush() {
         SweepState frozenState = state;
-        return committed.prepareFlush(() -> flushedState = frozenState);
+        // The digest of a partly rebuilt store is unknown. Any value that no other run has links the runs.
+        long digest = isComplete() ? state.content.digest : lastSequence;
+        return committed.prepareFlush(digest, version, () -> flushedState = frozenState);
     }
 
     @Override
@@ -220,11 +251,11 @@ public final class KeyValueTable implements Table {
     }
 
     @Override
-    public void writeManifest(ByteWriter section) {
+    public void writeManifest(ByteWriter section, FormatVersion manifestVersion) {
         section.writeVarLong(baseSequence);
-        section.writeByte(isVerified ? 1 : 0);
+        section.writeByte(isVerified && (manifestVersion == FormatVersion.V1 || version == manifestVersion) ? 1 : 0);
         flushedState.writeTo(section, 0);
-        committed.runs.copyRuns().forEach(run -> run.writeTo(section));
+        committed.runs.copyRuns().forEach(run -> run.writeTo(section, manifestVersion));
     }
 
     @Override
@@ -233,20 +264,33 @@ public final class KeyValueTable implements Table {
     }
 
     @Override
-    public void exportSections(int targetBytes, Consumer<byte[]> sections) {
+    public long exportSections(int targetBytes, FormatVersion exportVersion, Consumer<byte[]> sections) {
         SectionExporter.exportSections(committed.openCursor(Bytes.EMPTY), targetBytes, sections)
                 .requireEqual(state.content, "the export of store '" + context.name() + "'");
+        return computeDigest();
     }
 
-    private void readManifest(ByteReader section, List<BlockFile> files) {
+    private void readManifest(ByteReader section, List<BlockFile> files, FormatVersion manifestVersion) {
+        version = manifestVersion;
         baseSequence = section.readVarLong();
         isVerified = section.readVarIntAtMost(1) == 1;
         state = SweepState.readFrom(section, 0);
         flushedState = state;
+        long digest = state.content.digest;
         for (int index = 0; index < files.size(); index++) {
-            committed.runs.insertRun(index, Run.readFrom(section, files.get(index)));
+            long olderDigest = index + 1 == files.size()
+                    ? StateTransition.EMPTY_DIGEST
+                    : files.get(index + 1).getReference().id();
+            StateTransition assumed = version == FormatVersion.V1 ? new StateTransition(olderDigest, digest) : null;
+            committed.runs.insertRun(index, Run.readFrom(section, files.get(index), assumed));
+            digest = olderDigest;
         }
         section.requireEnd();
+        committed.runs.verifyTransitions();
+        if (isComplete() && committed.runs.getLastDigest() != state.content.digest) {
+            throw new CorruptionException("the runs of store '%s' have digest %016x, expected %016x"
+                    .formatted(context.name(), committed.runs.getLastDigest(), state.content.digest));
+        }
     }
 
     private void verifyEntries(EntryCursor entries, SweepState expected) {

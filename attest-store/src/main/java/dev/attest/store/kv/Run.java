@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -32,22 +33,40 @@ final class Run {
     private final BlockFile file;
     private final int topIndexBytes;
     private final long pageBytes;
+    private final StateTransition transition;
+
     private volatile @Nullable RangeIndex topIndex;
 
     /** {@code pageBytes} is the size of all pages. */
-    Run(BlockFile file, int topIndexBytes, long pageBytes) {
+    Run(BlockFile file, int topIndexBytes, long pageBytes, StateTransition transition) {
+        this.transition = transition;
+
         this.file = file;
         this.topIndexBytes = topIndexBytes;
         this.pageBytes = pageBytes;
     }
 
-    static Run readFrom(ByteReader section, BlockFile file) {
-        return new Run(file, section.readVarInt(), Math.min(file.getLength(), Math.max(0, section.readVarLong())));
+    /** {@code assumed} is null unless the manifest has format version 1, which stores no transition. */
+    static Run readFrom(ByteReader section, BlockFile file, @Nullable StateTransition assumed) {
+        Run run = new Run(
+                file,
+                section.readVarInt(),
+                Math.min(file.getLength(), Math.max(0, section.readVarLong())),
+                assumed != null ? assumed : StateTransition.readFrom(section));
+        file.verifyLabel(run.transition::writeTo);
+        return run;
     }
 
-    void writeTo(ByteWriter section) {
+    void writeTo(ByteWriter section, FormatVersion version) {
         section.writeVarLong(topIndexBytes);
         section.writeVarLong(pageBytes);
+        if (version != FormatVersion.V1) {
+            transition.writeTo(section);
+        }
+    }
+
+    StateTransition getTransition() {
+        return transition;
     }
 
     BlockFile getFile() {
@@ -61,6 +80,7 @@ final class Run {
     RangeIndex getTopIndex() {
         RangeIndex index = topIndex;
         if (index == null) {
+
             index = new RangeIndex(file.read(file.getLength() - topIndexBytes, topIndexBytes));
             topIndex = index;
         }

@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.io.FileSystem;
@@ -40,6 +41,30 @@ final class RunList {
 
     List<Run> copyRuns() {
         return readers.stream().map(RunReader::getRun).toList();
+    }
+
+    /** Returns the digest that the newest run leads to. */
+    long getLastDigest() {
+        return readers.isEmpty()
+                ? StateTransition.EMPTY_DIGEST
+                : readers.get(0).getRun().getTransition().after();
+    }
+
+    /** Throws unless each run continues the next older one, and the oldest starts from the empty store. */
+    void verifyTransitions() {
+        long digest = StateTransition.EMPTY_DIGEST;
+        for (int index = readers.size() - 1; index >= 0; index--) {
+            Run run = readers.get(index).getRun();
+            if (run.getTransition().before() != digest) {
+                throw new CorruptionException("%s of store '%s' continues digest %016x, but the older runs have %016x"
+                        .formatted(
+                                run.getFile().getReference().getFileName(),
+                                context.name(),
+                                run.getTransition().before(),
+                                digest));
+            }
+            digest = run.getTransition().after();
+        }
     }
 
     void insertRun(int index, Run run) {
@@ -206,7 +231,25 @@ final class RunList {
 
         @Override
         public void run(JobContext jobContext) {
-            output = RunWriter.writeRun(jobContext, mergeRuns(inputs), hasOlderRuns);
+            Run newest = inputs.get(0);
+            StateTransition transition = new StateTransition(
+                    inputs.get(inputs.size() - 1).getTransition().before(),
+                    newest.getTransition().after());
+            output = RunWriter.writeRun(
+                    jobContext,
+                    mergeRuns(inputs),
+                    hasOlderRuns,
+                    transition,
+                    newest.getFile().hasLabel());
+            if (output == null && transition.after() != StateTransition.EMPTY_DIGEST) {
+                // The first runs of a rebuild hold only tombstones, and the next run continues their transition.
+                output = RunWriter.writeRun(
+                        jobContext,
+                        mergeRuns(inputs),
+                        true,
+                        transition,
+                        newest.getFile().hasLabel());
+            }
         }
 
         @Override

@@ -29,7 +29,12 @@ final class RunWriter {
     }
 
     /** Returns null if no entry remains. Tombstones are needed only if older runs exist. */
-    static @Nullable Run writeRun(JobContext context, EntryCursor entries, boolean hasOlderRuns) {
+    static @Nullable Run writeRun(
+            JobContext context,
+            EntryCursor entries,
+            boolean hasOlderRuns,
+            StateTransition transition,
+            boolean hasLabel) {
         RunWriter writer = null;
         while (entries.advance()) {
             if (hasOlderRuns || entries.getValue() != null) {
@@ -41,7 +46,7 @@ final class RunWriter {
                 context.checkCancelled();
             }
         }
-        return writer == null ? null : writer.finish();
+        return writer == null ? null : writer.finish(transition, hasLabel);
     }
 
     private void addEntry(byte[] key, byte @Nullable [] value) {
@@ -86,12 +91,13 @@ final class RunWriter {
         pageKeyCount = 0;
     }
 
-    private Run finish() {
+    private Run finish(StateTransition transition, boolean hasLabel) {
         endChunk();
         endPage();
         buffer.truncate(0);
         pageIndex.drainTo(buffer);
         file.write(buffer);
-        return new Run(file.finish(), buffer.getLength(), pageBytes);
+
+        return new Run(file.finish(hasLabel ? transition::writeTo : null), buffer.getLength(), pageBytes, transition);
     }
 }

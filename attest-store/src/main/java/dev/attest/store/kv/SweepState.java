@@ -29,6 +29,9 @@ final class SweepState {
 
     private @Nullable ActiveSweep active;
 
+    /** Whether this copy has swept all entries of the active sweep itself. Not stored. */
+    private boolean isSweepLocal;
+
     /** {@code swept} summarizes the current entries whose key is below {@code cursor}. */
     @SuppressWarnings("ArrayRecordComponent")
     private record ActiveSweep(RebuildStart start, byte[] cursor, ContentSummary swept) {}
@@ -66,6 +69,7 @@ final class SweepState {
     SweepState copy() {
         SweepState copy = new SweepState(content.copy(), rebuildStart);
         copy.idleBytes = idleBytes;
+        copy.isSweepLocal = isSweepLocal;
         copy.active = active == null
                 ? null
                 : new ActiveSweep(
@@ -119,6 +123,7 @@ final class SweepState {
                 return;
             }
             active = new ActiveSweep(commit.asRebuildStart(), Bytes.EMPTY, new ContentSummary());
+            isSweepLocal = true;
         }
         ContentSummary swept = active.swept();
         long targetBytes = swept.byteCount + Math.max(SWEEP_RATE * newBytes, slackBytes / 16);
@@ -133,6 +138,13 @@ final class SweepState {
                 swept.addEntry(cursor);
                 Entries.writeEntry(output, key, cursor.getValue());
             }
+        }
+        if (!isSweepLocal && swept.computeHash() != content.computeHash()) {
+            // An earlier owner can have swept a wrong entry. Only a whole sweep of this copy shows that this copy is
+            // wrong.
+            active = null;
+            idleBytes = RARE_SWEEP_SPAN * content.byteCount + slackBytes;
+            return;
         }
         swept.requireEqual(content, "the sweep of store '" + context.name() + "'");
         endSweep(active.start());

@@ -82,6 +82,10 @@ final class UncommittedLayers implements KeyValueBuffer {
         return entries;
     }
 
+    SweepState getSealedState() {
+        return sealedState;
+    }
+
     long getOpenBytes() {
         return log.getTail() - sealedEnd;
     }
@@ -134,6 +138,8 @@ final class UncommittedLayers implements KeyValueBuffer {
     private void writeValue(byte[] key, byte[] value, int valueLength) {
         if (lastAddress < log.getHead() || !log.hasKey(lastAddress, key, 0, key.length)) {
             loadVersion(key);
+        } else {
+            log.verifyVersion(lastAddress);
         }
         long address = lastAddress;
         int oldLength = log.getValueLength(address);

@@ -32,10 +32,12 @@ final class VersionIndex {
         long tag = computeTag(keyHash);
         for (int index = computeFirstIndex(tag); slots[index] != 0; index = computeNextIndex(index)) {
             long address = base + (slots[index] ^ tag);
-            if ((slots[index] & ~ADDRESS_MASK) == tag
-                    && address >= log.getHead()
-                    && log.hasKey(address, array, start, length)) {
-                return address;
+            if ((slots[index] & ~ADDRESS_MASK) == tag && address >= log.getHead()) {
+                // A damaged key must not look like another key, or the lookup would find an older version in the runs.
+                log.verifyVersion(address);
+                if (log.hasKey(address, array, start, length)) {
+                    return address;
+                }
             }
         }
         return VersionLog.NONE;

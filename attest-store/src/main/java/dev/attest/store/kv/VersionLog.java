@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,12 @@ import org.jspecify.annotations.Nullable;
  * grows, except by {@link #truncate}. A version never spans two segments.
  *
  * <pre>
- * version: key length and flags (4), value length or -1 (4), distance to the previous version or 0 (4), key, value
+ * version: key length and flags (4), checksum (4), value length or -1 (4), distance to the previous version or 0 (4),
+ *          key, value
  * </pre>
+ *
+ * A version can stay on the heap for days, and a commit derives the store's digest from it. So each use verifies the
+ * checksum: a damaged version must fail this copy, not the changelog.
  */
 final class VersionLog {
     /** Below every address. */
@@ -28,7 +33,8 @@ final class VersionLog {
     private static final int FLAG_BITS = 3;
     private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
     private static final int PADDING = -1;
-    private static final int HEADER_BYTES = 12;
+    private static final int HEADER_BYTES = 16;
+    private static final int HASHED_OFFSET = 8;
     private static final int SMALL_VERSION_BYTES = 48;
     private static final int SEGMENT_BITS = 14;
     private static final int SEGMENT_BYTES = 1 << SEGMENT_BITS;
@@ -70,8 +76,8 @@ final class VersionLog {
         byte[] segment = getSegment(address);
         int offset = getOffset(address);
         Bytes.putInt(segment, offset, (keyLength << FLAG_BITS) | flags);
-        Bytes.putInt(segment, offset + 4, valueLength);
-        Bytes.putInt(segment, offset + 8, previous < head ? 0 : Math.toIntExact(address - previous));
+        Bytes.putInt(segment, offset + 8, valueLength);
+        Bytes.putInt(segment, offset + 12, previous < head ? 0 : Math.toIntExact(address - previous));
         System.arraycopy(keyArray, keyStart, segment, offset + HEADER_BYTES, keyLength);
         tail = computeEnd(address, byteCount);
         return address;
@@ -81,6 +87,30 @@ final class VersionLog {
     void setValue(long address, byte[] array, int start) {
         System.arraycopy(
                 array, start, getSegment(address), getValueStart(address), Math.max(0, getValueLength(address)));
+        Bytes.putInt(getSegment(address), getOffset(address) + 4, computeChecksum(address));
+    }
+
+    /** Throws {@link CorruptionException} if the version has changed since {@link #setValue}, except by {@link #setFlags}. */
+    void verifyVersion(long address) {
+        if (Bytes.getInt(getSegment(address), getOffset(address) + 4) != computeChecksum(address)) {
+            throw describeDamage(address);
+        }
+    }
+
+    private int computeChecksum(long address) {
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        long byteCount = (long) HEADER_BYTES + getKeyLength(address) + Math.max(0, getValueLength(address));
+        if (byteCount > segment.length - offset) {
+            throw describeDamage(address);
+        }
+        return (int) Entries.hashKey(segment, offset + HASHED_OFFSET, (int) byteCount - HASHED_OFFSET)
+                ^ Bytes.getInt(segment, offset);
+    }
+
+    private static CorruptionException describeDamage(long address) {
+        return new CorruptionException(
+                "the key-value entry at address " + address + " in memory does not match its checksum");
     }
 
     void truncate(long newTail) {
@@ -96,12 +126,16 @@ final class VersionLog {
         head = newHead;
     }
 
-    /** Returns the first version at or after {@code address}, or a value of at least {@code end} if there is none. */
+    /** Verifies and returns the first version at or after {@code address}, or returns at least {@code end} if there is none. */
     long findVersion(long address, long end) {
         boolean isPadding = address < end
                 && (SEGMENT_BYTES - getOffset(address) < HEADER_BYTES
                         || Bytes.getInt(getSegment(address), getOffset(address)) == PADDING);
-        return isPadding ? roundUp(address) : address;
+        long found = isPadding ? roundUp(address) : address;
+        if (found < end) {
+            verifyVersion(found);
+        }
+        return found;
     }
 
     long findNextVersion(long address, long end) {
@@ -122,12 +156,14 @@ final class VersionLog {
     }
 
     void setFlags(long address, int flags) {
+        int checksum = Bytes.getInt(getSegment(address), getOffset(address) + 4);
+        Bytes.putInt(getSegment(address), getOffset(address) + 4, checksum ^ getFlags(address) ^ flags);
         Bytes.putInt(getSegment(address), getOffset(address), (getKeyLength(address) << FLAG_BITS) | flags);
     }
 
     /** Returns the previous version of the key, which can be below the head, or {@link #NONE}. */
     long getPrevious(long address) {
-        int distance = Bytes.getInt(getSegment(address), getOffset(address) + 8);
+        int distance = Bytes.getInt(getSegment(address), getOffset(address) + 12);
         return distance == 0 ? NONE : address - distance;
     }
 
@@ -145,7 +181,7 @@ final class VersionLog {
 
     /** Returns -1 for a tombstone. */
     int getValueLength(long address) {
-        return Bytes.getInt(getSegment(address), getOffset(address) + 4);
+        return Bytes.getInt(getSegment(address), getOffset(address) + 8);
     }
 
     /** Loads the two cache lines that a small version can span, and returns a sum of loaded values. */
@@ -174,6 +210,7 @@ final class VersionLog {
     }
 
     byte[] copyKey(long address) {
+        verifyVersion(address);
         return Arrays.copyOfRange(getSegment(address), getKeyStart(address), getValueStart(address));
     }
 

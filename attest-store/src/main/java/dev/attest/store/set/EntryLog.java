@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.Bytes;
 
 /**
@@ -146,6 +147,13 @@ final class EntryLog {
 
     int getNextOffset(int offset) {
         return offset + getEntryBytes(array, offset);
+    }
+
+    /** Throws unless the entry's key code and length are within this log. */
+    void requireWellFormed(int offset) {
+        if (getKeyCode(offset) < 0 || getKeyCode(offset) >= keys.getKeyCount() || getNextOffset(offset) > length) {
+            throw new CorruptionException("the entry at offset " + offset + " of a windowed set's memory is malformed");
+        }
     }
 
     long computeHash(int offset) {

@@ -42,11 +42,11 @@ final class LiveCommits {
 
     /** Records an applied commit whose entries have stamps up to {@code maxStamp}. */
     void addCommit(TableCommit commit, long maxStamp, SetState state) {
-        while (!marks.isEmpty() && marks.getFirst().maxStamp() < state.expiryFloor()) {
+        while (!marks.isEmpty() && marks.getFirst().maxStamp() < state.getRetentionFloor()) {
             marks.removeFirst();
         }
         Mark last = marks.peekLast();
-        if (maxStamp < state.expiryFloor() || (last != null && maxStamp <= last.maxStamp())) {
+        if (maxStamp < state.getRetentionFloor() || (last != null && maxStamp <= last.maxStamp())) {
             return;
         }
         long markSeconds = state.windowSeconds() / MARKS_PER_WINDOW + 1;

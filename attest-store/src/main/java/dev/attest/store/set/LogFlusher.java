@@ -1,6 +1,7 @@
 package dev.attest.store.set;
 
 import dev.attest.store.table.JobContext;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the entries of an {@link EntryLog} that are at or above an expiry floor to one run. */
 final class LogFlusher {
@@ -19,7 +20,7 @@ final class LogFlusher {
     }
 
     /** {@code log} must have a stamp of at least {@code expiryFloor}. */
-    static Run flushLog(EntryLog log, long expiryFloor, JobContext context) {
+    static Run flushLog(EntryLog log, long expiryFloor, @Nullable BucketDigests digests, JobContext context) {
         RunWriter writer = new RunWriter(
                 context.createFile(),
                 Math.max(expiryFloor, log.getMinStamp()),
@@ -34,24 +35,23 @@ final class LogFlusher {
             flusher.writeEntries(sorter.getArray(), sorter.getOrder(), sorter.getEntryCount());
         }
         sorter.releaseArray();
-        return writer.finishRun();
+        return writer.finishRun(digests);
     }
 
     private void writeEntries(byte[] entries, long[] order, int entryCount) {
         for (int index = 0; index < entryCount; index++) {
             int offset = (int) order[index];
             long stamp = EntryLog.getStamp(entries, offset);
-            long droppedStamp = stamp < expiryFloor
-                    ? stamp
-                    : writer.writeEntry(
-                            (int) (order[index] >>> Integer.SIZE),
-                            stamp,
-                            writer.mapKeyCode(keys, EntryLog.getKeyCode(entries, offset), outputCodes),
-                            EntryLog.getShape(entries, offset),
-                            entries,
-                            EntryLog.getMemberOffset(offset));
-            if (droppedStamp != SetState.NO_STAMP) {
-                writer.subtractEntry(EntryLog.computeHash(entries, offset, keys, hasher), droppedStamp);
+            if (stamp >= expiryFloor) {
+                writer.writeEntry(
+                        (int) (order[index] >>> Integer.SIZE),
+                        stamp,
+                        writer.mapKeyCode(keys, EntryLog.getKeyCode(entries, offset), outputCodes),
+                        EntryLog.getShape(entries, offset),
+                        entries,
+                        EntryLog.getMemberOffset(offset));
+            } else {
+                writer.subtractEntry(EntryLog.computeHash(entries, offset, keys, hasher), stamp);
             }
         }
     }

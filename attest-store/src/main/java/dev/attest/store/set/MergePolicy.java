@@ -119,7 +119,7 @@ record MergePolicy(int fanIn, long maxEntryCount) {
                 return inputs;
             }
         }
-        long minKeptStamp = state.expiryFloor() - state.windowSeconds() / (isShort ? 4 : 2);
+        long minKeptStamp = state.getRetentionFloor() - state.windowSeconds() / (isShort ? 4 : 2);
         return runs.stream()
                 .filter(run -> run.getEntryCount() >= SMALL_RUN_ENTRY_COUNT
                         && run.getLayout().minStamp() < minKeptStamp)

@@ -1,7 +1,10 @@
 package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +34,50 @@ final class Run {
     private volatile @Nullable RunIndex index;
     private volatile @Nullable BloomFilter filter;
 
-    Run(BlockFile file, RunLayout layout, @Nullable BloomFilter filter) {
+    /** Null for a run of format version 1, until it has been scanned. */
+    private volatile @Nullable BucketDigests digests;
+
+    Run(BlockFile file, RunLayout layout, @Nullable BucketDigests digests, @Nullable BloomFilter filter) {
+        this.digests = digests;
         this.file = file;
         this.layout = layout;
         this.format = layout.getEntryFormat();
         this.filter = filter;
+    }
+
+    static Run readFrom(ByteReader input, BlockFile file, FormatVersion version) {
+        RunLayout layout = RunLayout.readFrom(input, file);
+        BucketDigests digests =
+                version != FormatVersion.V1 && input.readVarIntAtMost(1) == 1 ? BucketDigests.readFrom(input) : null;
+        file.verifyLabel(output -> layout.writeWithDigests(output, digests));
+        return new Run(file, layout, digests, null);
+    }
+
+    void writeTo(ByteWriter output, FormatVersion version) {
+        if (version == FormatVersion.V1) {
+            layout.writeTo(output);
+        } else {
+            layout.writeWithDigests(output, digests);
+        }
+    }
+
+    @Nullable
+    BucketDigests getDigests() {
+        return digests;
+    }
+
+    void setDigests(BucketDigests scanned) {
+        digests = scanned;
+    }
+
+    /** Computes the digests from the entries. */
+    BucketDigests scanDigests(BucketLayout buckets, PairHasher hasher, Runnable cancellationCheck) {
+        BucketDigests scanned = new BucketDigests(buckets);
+        for (RunCursor entry = new RunCursor(this, hasher); entry.advance(); ) {
+            cancellationCheck.run();
+            scanned.addEntry(entry.hash, entry.stamp);
+        }
+        return scanned;
     }
 
     BlockFile getFile() {

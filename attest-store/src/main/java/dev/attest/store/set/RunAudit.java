@@ -18,6 +18,13 @@ final class RunAudit {
                 throw new CorruptionException("key " + code + " of " + name + " contradicts the index");
             }
         }
+        BucketDigests stated = run.getDigests();
+        if (stated != null) {
+            BucketLayout buckets = stated.getLayout();
+            run.scanDigests(buckets, hasher, () -> {})
+                    .combineBuckets(buckets)
+                    .verifyEquals(stated.combineBuckets(buckets), name);
+        }
         for (int previousBlock = -1; entry.advance(); previousBlock = entry.getBlockIndex()) {
             int block = entry.getBlockIndex();
             if ((block != previousBlock && index.getFirstPrefix(block) != PairHasher.getPrefix(entry.hash))

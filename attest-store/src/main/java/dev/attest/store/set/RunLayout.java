@@ -4,6 +4,7 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the manifest records about a run. Its file has four parts:
@@ -77,5 +78,14 @@ record RunLayout(
 
     long getIndexBytes() {
         return 4 * ((long) dataBlockCount + (keyCount + KEYS_PER_GROUP - 1) / KEYS_PER_GROUP);
+    }
+
+    /** Writes what the file's label covers. */
+    void writeWithDigests(ByteWriter output, @Nullable BucketDigests digests) {
+        writeTo(output);
+        output.writeByte(digests == null ? 0 : 1);
+        if (digests != null) {
+            digests.writeTo(output);
+        }
     }
 }

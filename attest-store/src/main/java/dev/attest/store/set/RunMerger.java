@@ -3,6 +3,8 @@ package dev.attest.store.set;
 import dev.attest.store.table.JobContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the entries of some runs that are at or above an expiry floor to one run. */
 final class RunMerger {
@@ -37,17 +39,22 @@ final class RunMerger {
     }
 
     /**
-     * {@code runs} must have a stamp of at least {@code expiryFloor}.
+     * {@code runs} must have a stamp of at least the retention floor of {@code state}, and digests if it has buckets.
      *
      * @param maxResidentEntryCount above this, the filter is built on disk, and the result has none in memory
      */
     static Run mergeRuns(
-            List<Run> runs, PairHasher hasher, long expiryFloor, long maxResidentEntryCount, JobContext context) {
+            List<Run> runs, PairHasher hasher, SetState state, long maxResidentEntryCount, JobContext context) {
+        long expiryFloor = state.getRetentionFloor();
+        BucketDigests digests = state.buckets() == null ? null : new BucketDigests(state.buckets());
         List<RunCursor> cursors = new ArrayList<>();
         long minStamp = SetState.MAX_STAMP;
         long maxStamp = 0;
         for (Run run : runs) {
             cursors.add(new RunCursor(run, hasher));
+            if (digests != null) {
+                digests.addAll(Objects.requireNonNull(run.getDigests()));
+            }
             minStamp = Math.min(minStamp, run.getLayout().minStamp());
             maxStamp = Math.max(maxStamp, run.getLayout().maxStamp());
         }
@@ -61,7 +68,7 @@ final class RunMerger {
                 tally.count() <= maxResidentEntryCount
                         ? BloomFilter.forEntryCount(tally.count())
                         : new SpilledFilter(tally.count(), context.createFile()));
-        return new RunMerger(cursors, writer, expiryFloor).writeRun();
+        return new RunMerger(cursors, writer, expiryFloor).writeRun(digests);
     }
 
     /** Counts the distinct dictionary keys, up to the limit of a run. */
@@ -78,13 +85,13 @@ final class RunMerger {
         return union.getKeyCount();
     }
 
-    private Run writeRun() {
+    private Run writeRun(@Nullable BucketDigests digests) {
         while (tree[1] != EXHAUSTED) {
             hashCount = 0;
             mergeEntries();
             writer.addHashes(hashes, hashCount);
         }
-        return writer.finishRun();
+        return writer.finishRun(digests);
     }
 
     private void mergeEntries() {
@@ -126,23 +133,22 @@ final class RunMerger {
 
     private void writeEntry(int input) {
         RunCursor entry = inputs[input];
-        long droppedStamp = entry.stamp;
+
         if (entry.stamp >= expiryFloor) {
             hashes[hashCount++] = entry.hash;
             int keyCode = entry.keyCode == RunCursor.INLINE_KEY
                     ? writer.assignKeyCode(
                             entry.inlineKeyHash, entry.array, entry.inlineKeyOffset, entry.inlineKeyLength)
                     : writer.mapKeyCode(entry.keys, entry.keyCode, keyCodes[input]);
-            droppedStamp = writer.writeEntry(
+            writer.writeEntry(
                     PairHasher.getPrefix(entry.hash),
                     entry.stamp,
                     keyCode,
                     entry.shape,
                     entry.array,
                     entry.memberOffset);
-        }
-        if (droppedStamp != SetState.NO_STAMP) {
-            writer.subtractEntry(entry.hash, droppedStamp);
+        } else {
+            writer.subtractEntry(entry.hash, entry.stamp);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -25,7 +26,7 @@ final class RunSet {
     private final MergePolicy policy;
     private final FilterAllocation filters;
     private List<Run> runs = List.of();
-    /** The entries that no run holds: expired, replaced by a newer stamp, or inserted before a rebuild began. */
+    /** The entries that no run holds: expired, or inserted before a rebuild began. */
     private Tally retired = Tally.ZERO;
 
     private long lastFlushedStamp = SetState.NO_STAMP;
@@ -40,18 +41,18 @@ final class RunSet {
         filters = new FilterAllocation(memory, policy.getMaxFilterBytes());
     }
 
-    void readFrom(ByteReader input, List<BlockFile> files) {
+    void readFrom(ByteReader input, List<BlockFile> files, FormatVersion version) {
         retired = Tally.readFrom(input);
         List<Run> opened = new ArrayList<>();
         for (BlockFile file : files) {
-            opened.add(new Run(file, RunLayout.readFrom(input, file), null));
+            opened.add(Run.readFrom(input, file, version));
         }
         setRuns(opened);
     }
 
-    void writeTo(ByteWriter output) {
+    void writeTo(ByteWriter output, FormatVersion version) {
         retired.writeTo(output);
-        runs.forEach(run -> run.getLayout().writeTo(output));
+        runs.forEach(run -> run.writeTo(output, version));
     }
 
     /** The result is never modified. */
@@ -123,7 +124,7 @@ final class RunSet {
         if (isIdle) {
             return null;
         }
-        long expiryFloor = flushed.expiryFloor();
+        long expiryFloor = flushed.getRetentionFloor();
         List<Run> expired = runs.stream()
                 .filter(run -> run.getLayout().maxStamp() < expiryFloor)
                 .toList();
@@ -138,7 +139,7 @@ final class RunSet {
         }
         return new RunJob(
                 inputs.stream().mapToLong(run -> run.getFile().getLength()).sum(),
-                context -> RunMerger.mergeRuns(inputs, hasher, expiryFloor, policy.maxEntryCount(), context),
+                context -> RunMerger.mergeRuns(inputs, hasher, flushed, policy.maxEntryCount(), context),
                 output -> replaceRuns(inputs, output, sumTallies(inputs)));
     }
 

@@ -5,6 +5,7 @@ import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the file that {@link RunLayout} describes, from entries in ascending order of their hash prefix. */
 final class RunWriter {
@@ -23,10 +24,6 @@ final class RunWriter {
     /** The end of the entries in {@link #block}, or 0 if no block is started. */
     private int blockLength;
 
-    /** The offset in {@link #block} of the last entry, or 0 if the block has none. */
-    private int lastOffset;
-
-    private int lastPrefix;
     private long entryCount;
     private long digest;
 
@@ -91,13 +88,8 @@ final class RunWriter {
         return RunCursor.INLINE_KEY;
     }
 
-    /**
-     * Returns {@link SetState#NO_STAMP}, or the older stamp if the previous entry has the same pair. Only the newer one
-     * is kept, so that a pair that is added again and again does not fill blocks, all of which its lookups would read.
-     *
-     * @param keyCode the latest result of {@link #mapKeyCode} or {@link #assignKeyCode}
-     */
-    long writeEntry(int prefix, long stamp, int keyCode, int shape, byte[] array, int memberOffset) {
+    /** {@code keyCode} is the latest result of {@link #mapKeyCode} or {@link #assignKeyCode}. */
+    void writeEntry(int prefix, long stamp, int keyCode, int shape, byte[] array, int memberOffset) {
         int entryBytes = format.headerBytes() + EntryFormat.getShapeBytes(shape) + Members.getLength(shape);
         if (keyCode == RunCursor.INLINE_KEY) {
             entryBytes += EntryFormat.getLengthBytes(inlineKeyLength) + inlineKeyLength;
@@ -116,16 +108,11 @@ final class RunWriter {
             offset = EntryFormat.writeLength(inlineKeyLength, block, offset + Members.getLength(shape));
             System.arraycopy(inlineKeyArray, inlineKeyOffset, block, offset, inlineKeyLength);
         }
-        if (prefix == lastPrefix && isLastPair(entryBytes)) {
-            return keepNewerEntry(stamp, entryBytes);
-        }
-        lastPrefix = prefix;
-        lastOffset = start;
+
         blockLength = start + entryBytes;
-        return SetState.NO_STAMP;
     }
 
-    /** Takes an entry that has expired, or that {@link #writeEntry} has dropped, out of the run's tally. */
+    /** Takes an entry that has expired out of the run's tally. */
     void subtractEntry(long hash, long stamp) {
         entryCount--;
         digest -= PairHasher.getDigestTerm(hash, stamp);
@@ -138,7 +125,7 @@ final class RunWriter {
     }
 
     /** Completes and syncs the file, which must have an entry. The result keeps a filter that was built in memory. */
-    Run finishRun() {
+    Run finishRun(@Nullable BucketDigests digests) {
         endBlock();
         int dataBlockCount = index.getLength() / 4;
         filter.writeTo(output);
@@ -160,34 +147,18 @@ final class RunWriter {
                 filter.getLineCount(),
                 keys.getKeyCount(),
                 dictionary.getLength());
-        return new Run(output.finish(), layout, filter instanceof BloomFilter resident ? resident : null);
-    }
 
-    /** Returns whether the entry encoded at {@link #blockLength} differs from the last one only in its stamp. */
-    private boolean isLastPair(int entryBytes) {
-        if (lastOffset == 0 || blockLength - lastOffset != entryBytes) {
-            return false;
-        }
-        int headerBytes = format.headerBytes();
-        return format.clearStamp(format.readHeader(block, lastOffset))
-                        == format.clearStamp(format.readHeader(block, blockLength))
-                && Bytes.areEqual(
-                        entryBytes - headerBytes, block, lastOffset + headerBytes, block, blockLength + headerBytes);
-    }
-
-    private long keepNewerEntry(long stamp, int entryBytes) {
-        long lastStamp = format.getStamp(format.readHeader(block, lastOffset));
-        if (stamp > lastStamp) {
-            System.arraycopy(block, blockLength, block, lastOffset, entryBytes);
-        }
-        return Math.min(stamp, lastStamp);
+        return new Run(
+                output.finish(digests == null ? null : label -> layout.writeWithDigests(label, digests)),
+                layout,
+                digests,
+                filter instanceof BloomFilter resident ? resident : null);
     }
 
     private void startBlock(int firstPrefix) {
         endBlock();
         index.writeInt(firstPrefix);
         blockLength = EntryFormat.BLOCK_HEADER_BYTES;
-        lastOffset = 0;
     }
 
     private void endBlock() {

@@ -1,14 +1,16 @@
 package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The section of a windowed set in a commit record.
  *
  * <pre>
- * section: inserted count (varint), inserted digest (8), expiry floor (varint), key count (varint), keys, entries
+ * section: {@link SetState}, key count (varint), keys, entries
  * key:     length (varint), bytes
  * entry:   key index &lt;&lt; 3 | has stamp &lt;&lt; 2 | kind (varint),
  *          stamp minus the previous entry's stamp or the expiry floor (signed varint, if it has one),
@@ -21,17 +23,28 @@ final class SectionCodec {
 
     private SectionCodec() {}
 
-    /** @param state the state after {@code entries} */
-    static void writeSection(SetState state, EntryLog entries, ByteWriter output) {
-        state.inserted().writeTo(output);
-        output.writeVarLong(state.expiryFloor());
+    /**
+     * Hashes each key and entry again after writing it, so that damage on the heap does not reach the changelog.
+     *
+     * @param state the state after {@code entries}
+     * @param digests receives the entries
+     */
+    static void writeSection(SetState state, EntryLog entries, BucketDigests digests, ByteWriter output) {
+        state.writeTo(output, state.buckets() == null ? FormatVersion.V1 : FormatVersion.V2);
         KeyDictionary keys = entries.getKeys();
         output.writeVarLong(keys.getKeyCount());
         for (int code = 0; code < keys.getKeyCount(); code++) {
             keys.writeKey(code, output);
+            if (entries.getHasher().hashKey(keys.getArray(), keys.getOffset(code), keys.getLength(code))
+                    != keys.getHash(code)) {
+                throw new CorruptionException(
+                        "key " + code + " of a windowed set's new section does not match its hash");
+            }
         }
         long previousStamp = state.expiryFloor();
+        long digest = 0;
         for (int offset = 0; offset < entries.getLength(); offset = entries.getNextOffset(offset)) {
+            entries.requireWellFormed(offset);
             long stamp = entries.getStamp(offset);
             int shape = entries.getShape(offset);
             int flags = Members.getKind(shape) | (stamp == previousStamp ? 0 : HAS_STAMP);
@@ -44,15 +57,15 @@ final class SectionCodec {
                 output.writeVarLong(Members.getLength(shape));
             }
             output.writeBytes(entries.getArray(), EntryLog.getMemberOffset(offset), Members.getLength(shape));
+            long hash = entries.computeHash(offset);
+            digest += PairHasher.getDigestTerm(hash, stamp);
+            digests.addEntry(hash, stamp);
         }
+        new Tally(entries.getEntryCount(), digest).verifyEquals(entries.getTally(), "a windowed set's new section");
     }
 
-    static SetState readState(ByteReader input, long windowSeconds) {
-        return new SetState(Tally.readFrom(input), input.readVarLong(), windowSeconds);
-    }
-
-    /** Appends the entries that follow the state to {@code target}. Returns their highest stamp. */
-    static long readEntries(ByteReader input, SetState state, EntryLog target) {
+    /** Appends the entries that follow the state to {@code target} and {@code digests}. Returns their highest stamp. */
+    static long readEntries(ByteReader input, SetState state, EntryLog target, @Nullable BucketDigests digests) {
         KeyDictionary keys = target.getKeys();
         PairHasher hasher = target.getHasher();
         int[] keyCodes = keys.readKeys(input, input.readVarIntAtMost(input.getRemaining()), hasher);
@@ -77,6 +90,9 @@ final class SectionCodec {
             int offset = input.skip(length);
             long hash = hasher.hashPair(keys.getHash(keyCode), shape, input.getArray(), offset);
             target.appendEntry(hash, stamp, keyCode, shape, input.getArray(), offset);
+            if (digests != null) {
+                digests.addEntry(hash, stamp);
+            }
         }
         return maxStamp;
     }

@@ -8,6 +8,7 @@ final class SectionExporter {
     private final SetState finalState;
     private final int targetBytes;
     private final Consumer<byte[]> sections;
+    private final BucketDigests digests;
     private Tally inserted;
     private EntryLog pending;
 
@@ -17,6 +18,7 @@ final class SectionExporter {
         this.finalState = finalState;
         this.targetBytes = targetBytes;
         this.sections = sections;
+        digests = new BucketDigests(finalState.getOrCreateBuckets());
         inserted = finalState.inserted().minus(exported);
         pending = new EntryLog(hasher);
     }
@@ -60,8 +62,21 @@ final class SectionExporter {
         inserted = inserted.plus(pending.getTally());
         ByteWriter section = new ByteWriter(pending.getLength());
         SectionCodec.writeSection(
-                new SetState(inserted, finalState.expiryFloor(), finalState.windowSeconds()), pending, section);
+                new SetState(
+                        inserted,
+                        finalState.expiryFloor(),
+                        finalState.windowSeconds(),
+                        finalState.buckets(),
+                        finalState.hasDigests()),
+                pending,
+                digests,
+                section);
         sections.accept(section.toByteArray());
         pending = pending.createSuccessor();
+    }
+
+    /** Returns the combined buckets of the emitted entries. */
+    Tally combineBuckets() {
+        return digests.combineBuckets(digests.getLayout());
     }
 }

@@ -1,7 +1,8 @@
 package dev.attest.store.set;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.WindowedSetBuffer;
-import dev.attest.store.io.ByteWriter;
+import dev.attest.store.table.TableCommit;
 import java.util.OptionalLong;
 
 /** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
@@ -103,14 +104,14 @@ final class SetBuffer implements WindowedSetBuffer {
         probedCount = 0;
     }
 
-    /** Writes the section of the open layer and returns the state after it. */
-    SetState sealLayer(long streamTimeMs, ByteWriter section) {
-        EntryLog entries = memtable.sealLayer();
+    /** Returns the state after {@code commit}, which seals the open layer with the entries of {@code added}. */
+    SetState advanceState(TableCommit commit, Tally added, boolean hasDigests) {
+        long expiryFloor = state.getMinLiveStamp(expiryTimeMs.orElse(commit.streamTimeMs()) / 1000, windowSeconds);
+        BucketLayout buckets = commit.version() == FormatVersion.V1
+                ? null
+                : state.getOrCreateBuckets().advanceTo(expiryFloor, windowSeconds);
         state = new SetState(
-                state.inserted().plus(entries.getTally()),
-                state.getMinLiveStamp(expiryTimeMs.orElse(streamTimeMs) / 1000, windowSeconds),
-                windowSeconds);
-        SectionCodec.writeSection(state, entries, section);
+                state.inserted().plus(added), expiryFloor, windowSeconds, buckets, buckets != null && hasDigests);
         if (cursor == announced.getSize()) {
             announced.releaseArrays();
             startBatch();

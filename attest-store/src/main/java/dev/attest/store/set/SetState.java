@@ -1,27 +1,89 @@
 package dev.attest.store.set;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a commit states about a windowed set besides its new entries.
  *
  * @param inserted all entries since the first commit, whether or not they have expired
  * @param expiryFloor the lowest stamp that is live; it never decreases, so a longer window revives nothing
+ * @param buckets null in format version 1
+ * @param hasDigests whether the commit's state digest covers the buckets; false until entries of version 1 are migrated
  */
-record SetState(Tally inserted, long expiryFloor, long windowSeconds) {
+record SetState(
+        Tally inserted,
+        long expiryFloor,
+        long windowSeconds,
+        @Nullable BucketLayout buckets,
+        boolean hasDigests) {
     /** The highest stamp: 46 bits. */
     static final long MAX_STAMP = (1L << 46) - 1;
 
     /** The result of a lookup that finds nothing. It is below every expiry floor. */
     static final long NO_STAMP = -1;
 
-    static final SetState EMPTY = new SetState(Tally.ZERO, 0, 0);
+    static final SetState EMPTY = new SetState(Tally.ZERO, 0, 0, null, false);
 
     SetState {
         if (expiryFloor < 0 || windowSeconds < 0) {
             throw new CorruptionException(
                     "expiryFloor " + expiryFloor + " and windowSeconds " + windowSeconds + " must not be negative");
         }
+    }
+
+    /** Reads all fields but the window. */
+    static SetState readFrom(ByteReader input, long windowSeconds, FormatVersion version) {
+        Tally inserted = Tally.readFrom(input);
+        long expiryFloor = input.readVarLong();
+        int code = version == FormatVersion.V1 ? 0 : input.readVarIntAtMost(2 * BucketLayout.MAX_WIDTH_BITS + 3);
+        BucketLayout buckets = code < 2 ? null : new BucketLayout(code / 2 - 1, expiryFloor - input.readVarLong());
+        return new SetState(inserted, expiryFloor, windowSeconds, buckets, buckets != null && code % 2 == 1);
+    }
+
+    void writeTo(ByteWriter output, FormatVersion version) {
+        inserted.writeTo(output);
+        output.writeVarLong(expiryFloor);
+        if (version != FormatVersion.V1) {
+            output.writeVarLong(encodeBucketFields());
+        }
+        if (buckets != null) {
+            output.writeVarLong(expiryFloor - buckets.floor());
+        }
+    }
+
+    private int encodeBucketFields() {
+        return buckets == null ? 0 : 2 * (buckets.widthBits() + 1) + (hasDigests ? 1 : 0);
+    }
+
+    /** Returns the set's term of the state digest. {@code retained} combines the buckets, if the digest covers them. */
+    long computeDigest(Supplier<Tally> retained) {
+        Tally covered = hasDigests ? retained.get() : Tally.ZERO;
+        Hasher64 hasher = Hashing.xxh3_64();
+        return hasher.hashLongLongLongToLong(
+                hasher.hashLongLongLongToLong(inserted.count(), inserted.digest(), expiryFloor),
+                hasher.hashLongLongLongToLong(windowSeconds, getRetentionFloor(), encodeBucketFields()),
+                hasher.hashLongLongToLong(covered.count(), covered.digest()));
+    }
+
+    SetState withWindowSeconds(long value) {
+        return new SetState(inserted, expiryFloor, value, buckets, hasDigests);
+    }
+
+    /** Returns {@code buckets}, or the layout from which a state of version 1 continues. */
+    BucketLayout getOrCreateBuckets() {
+        return buckets != null ? buckets : new BucketLayout(0, expiryFloor).advanceTo(expiryFloor, windowSeconds);
+    }
+
+    /** Returns the lowest stamp that every copy and the changelog retain. */
+    long getRetentionFloor() {
+        return buckets == null ? expiryFloor : buckets.floor();
     }
 
     /** Returns the lowest stamp that is live at {@code streamTimeSeconds} under {@code window} seconds. */

@@ -1,6 +1,7 @@
 package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.WindowedSetReader;
@@ -29,6 +30,22 @@ final class SetTable implements WindowedSetTable {
     private @Nullable Memtable frozenMemtable;
     private @Nullable SetBuffer buffer;
 
+    /** The digests of the committed entries of the two memtables. They are null in format version 1. */
+    private @Nullable BucketDigests memtableDigests;
+
+    private @Nullable BucketDigests frozenDigests;
+
+    /** The earliest layout that a manifest of this table can still have, for the runs that lack digests. */
+    private @Nullable BucketLayout firstBuckets;
+
+    /** Whether a {@link Migration} has found the changelog's digests in this copy. */
+    private boolean isMigrated;
+
+    /** Whether every run has digests, and no job can add one without. */
+    private boolean hasScannedRuns;
+
+    private long sealedDigest;
+
     /** False until the first section, which can come from the middle of a chain. */
     private boolean hasState;
     /** The entries before the first section, until a flush retires them. */
@@ -47,36 +64,37 @@ final class SetTable implements WindowedSetTable {
         memtable = new Memtable(hasher);
     }
 
-    void readManifest(ByteReader section, List<BlockFile> files) {
-        flushedState = new SetState(Tally.readFrom(section), section.readVarLong(), section.readVarLong());
+    void readManifest(ByteReader section, List<BlockFile> files, FormatVersion version) {
+        flushedState = SetState.readFrom(section, 0, version).withWindowSeconds(section.readVarLong());
         flushedLiveCommits = LiveCommits.readFrom(section);
-        runs.readFrom(section, files);
+        runs.readFrom(section, files, version);
         verifyRunTallies();
         state = flushedState;
         liveCommits = flushedLiveCommits.copy();
         hasState = !state.equals(SetState.EMPTY);
+        startDigests(state.buckets());
     }
 
     @Override
-    public void writeManifest(ByteWriter section) {
-        flushedState.inserted().writeTo(section);
-        section.writeVarLong(flushedState.expiryFloor());
+    public void writeManifest(ByteWriter section, FormatVersion version) {
+        flushedState.writeTo(section, version);
         section.writeVarLong(flushedState.windowSeconds());
         flushedLiveCommits.writeTo(section);
-        runs.writeTo(section);
+        runs.writeTo(section, version);
     }
 
     @Override
     public void apply(TableCommit commit, StoreDefinition definition, ByteReader section, boolean isSealedLayer) {
-        SetState next = SectionCodec.readState(section, definition.windowSeconds());
+        SetState next = SetState.readFrom(section, definition.windowSeconds(), commit.version());
         if (next.expiryFloor() < state.expiryFloor()) {
             throw new CorruptionException("commit %d lowers the expiry floor of %s from %d to %d"
                     .formatted(commit.sequence(), subject, state.expiryFloor(), next.expiryFloor()));
         }
+        startDigests(next.buckets());
         EntryLog log = memtable.getLog();
         Tally before = log.getTally();
         int previousLength = log.getLength();
-        long maxStamp = SectionCodec.readEntries(section, next, log);
+        long maxStamp = SectionCodec.readEntries(section, next, log, memtableDigests);
         Tally added = log.getTally().minus(before);
         if (hasState) {
             state.inserted().plus(added).verifyEquals(next.inserted(), subject);
@@ -94,6 +112,73 @@ final class SetTable implements WindowedSetTable {
     @Override
     public TableSummary getSummary() {
         return new TableSummary(state.inserted().count(), state.inserted().digest());
+    }
+
+    /** Computes the memtables' digests at the first commit of format version 2. */
+    private void startDigests(@Nullable BucketLayout buckets) {
+        if (firstBuckets == null && buckets != null) {
+            firstBuckets = buckets;
+            memtableDigests = new BucketDigests(buckets);
+            memtableDigests.addLog(memtable.getLog());
+            if (frozenMemtable != null) {
+                frozenDigests = new BucketDigests(buckets);
+                frozenDigests.addLog(frozenMemtable.getLog());
+            }
+        }
+    }
+
+    @Override
+    public long computeDigest() {
+        return state.computeDigest(() -> combineBuckets(state.getOrCreateBuckets()));
+    }
+
+    @Override
+    public long computeSealedDigest() {
+        return sealedDigest;
+    }
+
+    /** Returns the combined buckets of all committed entries. */
+    private Tally combineBuckets(BucketLayout buckets) {
+        Tally sum = memtableDigests == null ? Tally.ZERO : memtableDigests.combineBuckets(buckets);
+        if (frozenDigests != null) {
+            sum = sum.plus(frozenDigests.combineBuckets(buckets));
+        }
+        for (Run run : runs.getRuns()) {
+            BucketDigests digests = run.getDigests();
+            if (digests == null) {
+                digests = run.scanDigests(Objects.requireNonNull(firstBuckets), hasher, () -> {});
+                run.setDigests(digests);
+            }
+            sum = sum.plus(digests.combineBuckets(buckets));
+        }
+        return sum;
+    }
+
+    private @Nullable Run findRunWithoutDigests() {
+        for (Run run : runs.getRuns()) {
+            if (run.getDigests() == null) {
+                return run;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public boolean isVerificationSlow() {
+        return state.hasDigests() && findRunWithoutDigests() != null;
+    }
+
+    @Override
+    public @Nullable Migration startMigration() {
+        BucketLayout buckets = state.buckets();
+        if (buckets == null || state.hasDigests() || isMigrated || !hasScannedRuns) {
+            return null;
+        }
+        Tally held = combineBuckets(buckets);
+        return new SetMigration(buckets, hasher, logged -> {
+            held.verifyEquals(logged, "compared with the changelog, " + subject);
+            isMigrated = true;
+        });
     }
 
     @Override
@@ -133,8 +218,15 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public RebuildStart seal(TableCommit commit, ByteWriter section) {
-        SetState next = getBuffer().sealLayer(commit.streamTimeMs(), section);
-        return liveCommits.findRebuildStart(next.expiryFloor(), commit);
+        EntryLog entries = memtable.sealLayer();
+        boolean isEmpty = state.inserted().count() == 0;
+        SetState next =
+                getBuffer().advanceState(commit, entries.getTally(), state.hasDigests() || isMigrated || isEmpty);
+        BucketLayout buckets = next.getOrCreateBuckets();
+        BucketDigests added = new BucketDigests(buckets);
+        SectionCodec.writeSection(next, entries, added, section);
+        sealedDigest = next.computeDigest(() -> combineBuckets(buckets).plus(added.combineBuckets(buckets)));
+        return liveCommits.findRebuildStart(next.getRetentionFloor(), commit);
     }
 
     @Override
@@ -174,13 +266,22 @@ final class SetTable implements WindowedSetTable {
         if (buffer != null) {
             buffer.setMemtable(memtable);
         }
-        long expiryFloor = state.expiryFloor();
+        if (memtableDigests != null) {
+            frozenDigests = new BucketDigests(state.getOrCreateBuckets());
+            frozenDigests.addAll(memtableDigests);
+            memtableDigests = new BucketDigests(state.getOrCreateBuckets());
+        }
+        BucketDigests digests = frozenDigests;
+        long expiryFloor = state.getRetentionFloor();
         return new RunJob(
                 log.getLength(),
-                context -> log.getMaxStamp() < expiryFloor ? null : LogFlusher.flushLog(log, expiryFloor, context),
+                context -> log.getMaxStamp() < expiryFloor
+                        ? null
+                        : LogFlusher.flushLog(log, expiryFloor, digests, context),
                 run -> {
                     runs.addFlushedRun(run, consumed);
                     frozenMemtable = null;
+                    frozenDigests = null;
                     log.releaseArray();
                     flushedState = frozenState;
                     flushedLiveCommits = frozenLiveCommits;
@@ -190,6 +291,13 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable TableJob prepareMerge(boolean isComplete) {
+        if (flushedState.buckets() != null && !hasScannedRuns) {
+            Run run = findRunWithoutDigests();
+            if (run != null) {
+                return new DigestScan(run, Objects.requireNonNull(firstBuckets), hasher);
+            }
+            hasScannedRuns = true;
+        }
         return runs.prepareMerge(flushedState, hasher, isComplete);
     }
 
@@ -215,16 +323,21 @@ final class SetTable implements WindowedSetTable {
     }
 
     @Override
-    public void exportSections(int targetBytes, Consumer<byte[]> sections) {
+    public long exportSections(int targetBytes, FormatVersion version, Consumer<byte[]> sections) {
         List<EntryLog> logs = Stream.of(frozenMemtable, memtable)
                 .filter(Objects::nonNull)
                 .map(table -> Objects.requireNonNull(table).getLog())
                 .toList();
         Tally held = logs.stream().map(EntryLog::getTally).reduce(RunSet.sumTallies(runs.getRuns()), Tally::plus);
-        SectionExporter exporter = new SectionExporter(state, held, hasher, targetBytes, sections);
+        SetState exported = version == FormatVersion.V1
+                ? state
+                : new SetState(
+                        state.inserted(), state.expiryFloor(), state.windowSeconds(), state.getOrCreateBuckets(), true);
+        SectionExporter exporter = new SectionExporter(exported, held, hasher, targetBytes, sections);
         runs.getRuns().forEach(run -> exporter.exportEntries(new RunCursor(run, hasher)));
         logs.forEach(exporter::exportLog);
         exporter.emitSection();
+        return exported.computeDigest(exporter::combineBuckets);
     }
 
     private void verifyRunTallies() {

@@ -1,10 +1,12 @@
 package dev.attest.store.set;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableContext;
+import dev.attest.store.table.TableSummary;
 import dev.attest.store.table.WindowedSetTable;
 import java.util.List;
 
@@ -23,15 +25,22 @@ public final class WindowedSetFactory implements Table.Factory {
         this.hasher = hasher;
     }
 
+    /** Returns the count and digest that {@code section} states. */
+    public static TableSummary readSummary(ByteReader section) {
+        Tally inserted = Tally.readFrom(section);
+        return new TableSummary(inserted.count(), inserted.digest());
+    }
+
     @Override
     public WindowedSetTable createTable(TableContext context) {
         return new SetTable(context, hasher, fileSystem);
     }
 
     @Override
-    public WindowedSetTable openTable(TableContext context, ByteReader section, List<BlockFile> files) {
+    public WindowedSetTable openTable(
+            TableContext context, ByteReader section, List<BlockFile> files, FormatVersion version) {
         SetTable table = new SetTable(context, hasher, fileSystem);
-        table.readManifest(section, files);
+        table.readManifest(section, files, version);
         return table;
     }
 }

@@ -1,6 +1,7 @@
 package dev.attest.store.table;
 
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.io.BlockFile;
@@ -27,7 +28,7 @@ public interface Table {
         Table createTable(TableContext context);
 
         /** Restores what {@link #writeManifest} wrote, in O(files). {@code files} has the order of {@link #getFiles}. */
-        Table openTable(TableContext context, ByteReader section, List<BlockFile> files);
+        Table openTable(TableContext context, ByteReader section, List<BlockFile> files, FormatVersion version);
     }
 
     /**
@@ -42,6 +43,18 @@ public interface Table {
 
     /** Returns the count and digest as of the last applied commit. */
     TableSummary getSummary();
+
+    /**
+     * Returns this table's term of the state digest at the last applied commit, from the digests of its runs and
+     * memtables. The state is complete. Reads no file unless {@link #isVerificationSlow}.
+     */
+    long computeDigest();
+
+    /** Returns what {@link #computeDigest} will return once the sealed layer is applied. */
+    long computeSealedDigest();
+
+    /** Returns whether {@link #computeDigest} or {@link #openBuffer} would read much that {@link #prepareMerge} will. */
+    boolean isVerificationSlow();
 
     /** Opens empty uncommitted layers on complete state, and verifies what a rebuild left unverified. */
     void openBuffer(StoreDefinition definition);
@@ -92,7 +105,7 @@ public interface Table {
     List<BlockFile> getFiles();
 
     /** Appends everything but the file references that {@link Factory#openTable} needs. */
-    void writeManifest(ByteWriter section);
+    void writeManifest(ByteWriter section, FormatVersion version);
 
     /** Reads all entries of the files of complete state, and throws {@link CorruptionException} unless the digests match. */
     void verifyContent();
@@ -100,6 +113,8 @@ public interface Table {
     /**
      * Emits at least one section, each of about {@code targetBytes} or less, that recreate the committed state when they
      * are applied in order to a new table. All carry the last commit's stream time.
+     *
+     * @return the {@link #computeDigest} of that new table
      */
-    void exportSections(int targetBytes, Consumer<byte[]> sections);
+    long exportSections(int targetBytes, FormatVersion version, Consumer<byte[]> sections);
 }

@@ -3,6 +3,7 @@ package dev.attest.store.set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,9 +19,10 @@ class MemtableTest {
         pair.addPair("key".getBytes(UTF_8), "member".getBytes(UTF_8));
         memtable.addPair(pair, 0, 1);
         ByteWriter section = new ByteWriter(0);
-        SectionCodec.writeSection(SetState.EMPTY, memtable.sealLayer(), section);
+        SectionCodec.writeSection(
+                SetState.EMPTY, memtable.sealLayer(), new BucketDigests(new BucketLayout(0, 0)), section);
         ByteReader input = new ByteReader(section.toByteArray());
-        SectionCodec.readEntries(input, SectionCodec.readState(input, 1), memtable.getLog());
+        SectionCodec.readEntries(input, SetState.readFrom(input, 1, FormatVersion.V1), memtable.getLog(), null);
         memtable.dropSealedLayer(0);
         memtable.addPair(pair, 0, 2);
         memtable.sealLayer();

@@ -60,7 +60,7 @@ class SetCollisionTest {
                     0, 0, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
         }
         writer.addHashes(pairs.getHashes(), pairs.getSize());
-        Run run = writer.finishRun();
+        Run run = writer.finishRun(null);
 
         assertThat(run.getLayout().dataBlockCount()).isGreaterThan(2 * CollisionSearch.MIN_BLOCK_COUNT);
         for (int index = 0; index < pairs.getSize(); index++) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
@@ -61,10 +62,13 @@ class SetCorruptionTest {
             bytes[bit / 8] ^= (byte) (1 << (bit % 8));
             fixture.rebuild(fixture.changelog);
 
-            assertThatThrownBy(() ->
-                            fixture.table.apply(section.commit(), section.definition(), new ByteReader(bytes), false))
-                    .as("bit %d", bit)
-                    .isInstanceOf(CorruptionException.class);
+            Throwable failure = catchThrowable(
+                    () -> fixture.table.apply(section.commit(), section.definition(), new ByteReader(bytes), false));
+            if (failure == null) {
+                assertThat(fixture.table.computeDigest()).as("bit %d", bit).isNotEqualTo(section.digest());
+            } else {
+                assertThat(failure).as("bit %d", bit).isInstanceOf(CorruptionException.class);
+            }
         }
     }
 
@@ -86,7 +90,7 @@ class SetCorruptionTest {
         fixture.commit(500);
         fixture.checkpoint();
         ByteWriter manifest = new ByteWriter(0);
-        fixture.table.writeManifest(manifest);
+        fixture.table.writeManifest(manifest, FormatVersion.V2);
         BlockFile original = fixture.table.getFiles().get(0);
         byte[] payload = original.read(0, (int) original.getLength()).readBytes((int) original.getLength());
         Random random = new Random(1);

@@ -1,5 +1,8 @@
 package dev.attest.store.set;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.store.FormatVersion;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreOptions;
@@ -22,7 +25,8 @@ import java.util.List;
 /** Drives one table as a task store does, and keeps the changelog of its sections. */
 final class SetFixture implements JobContext {
     @SuppressWarnings("ArrayRecordComponent")
-    record Section(TableCommit commit, StoreDefinition definition, byte[] bytes, RebuildStart rebuildStart) {}
+    record Section(
+            TableCommit commit, StoreDefinition definition, byte[] bytes, RebuildStart rebuildStart, long digest) {}
 
     final HeapFileSystem fileSystem = new HeapFileSystem();
     final List<Section> changelog = new ArrayList<>();
@@ -59,16 +63,17 @@ final class SetFixture implements JobContext {
     }
 
     Section seal(long streamTimeSeconds) {
-        TableCommit commit =
-                new TableCommit(changelog.size() + 1, 2L * changelog.size(), streamTimeSeconds * 1000 + 999);
+        TableCommit commit = new TableCommit(
+                changelog.size() + 1, 2L * changelog.size(), streamTimeSeconds * 1000 + 999, FormatVersion.V2);
         ByteWriter output = new ByteWriter(0);
         RebuildStart start = table.seal(commit, output);
-        return new Section(commit, definition, output.toByteArray(), start);
+        return new Section(commit, definition, output.toByteArray(), start, table.computeSealedDigest());
     }
 
     void applySealed(Section section) {
         changelog.add(section);
         table.apply(section.commit(), section.definition(), new ByteReader(section.bytes()), true);
+        assertDigestIsLogged();
     }
 
     void commit(long streamTimeSeconds) {
@@ -88,6 +93,7 @@ final class SetFixture implements JobContext {
     void finishJob(TableJob job) {
         job.run(this);
         job.install();
+        assertDigestIsLogged();
     }
 
     /** Flushes, and then runs maintenance until none is due. */
@@ -119,13 +125,13 @@ final class SetFixture implements JobContext {
     }
 
     void open(ByteWriter manifest, List<BlockFile> files) {
-        table = factory.openTable(createContext(), new ByteReader(manifest.toByteArray()), files);
+        table = factory.openTable(createContext(), new ByteReader(manifest.toByteArray()), files, FormatVersion.V2);
     }
 
     /** Opens the flushed commit and replays the rest of the changelog. */
     void restart() {
         ByteWriter manifest = new ByteWriter(0);
-        table.writeManifest(manifest);
+        table.writeManifest(manifest, FormatVersion.V2);
         open(manifest, table.getFiles());
         replay(changelog.subList(flushedCommitCount, changelog.size()));
     }
@@ -149,7 +155,15 @@ final class SetFixture implements JobContext {
         for (Section section : sections) {
             table.apply(section.commit(), section.definition(), new ByteReader(section.bytes()), false);
         }
+        assertDigestIsLogged();
         table.openBuffer(definition);
+    }
+
+    private void assertDigestIsLogged() {
+        if (!changelog.isEmpty()) {
+            assertThat(table.computeDigest())
+                    .isEqualTo(changelog.get(changelog.size() - 1).digest());
+        }
     }
 
     private TableContext createContext() {

@@ -3,6 +3,7 @@ package dev.attest.store.set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.FormatVersion;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.set.SetFixture.Section;
 import dev.attest.store.table.TableJob;
@@ -169,8 +170,9 @@ class SetModelTest {
             List<Section> sections = new ArrayList<>();
             fixture.table.exportSections(
                     5000,
+                    FormatVersion.V2,
                     bytes -> sections.add(new Section(
-                            changelog.get(0).commit(), getLastSection().definition(), bytes, null)));
+                            changelog.get(0).commit(), getLastSection().definition(), bytes, null, 0)));
             fixture.rebuild(sections);
         } else {
             fixture.restart();

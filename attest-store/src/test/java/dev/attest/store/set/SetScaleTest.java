@@ -98,20 +98,23 @@ class SetScaleTest {
     }
 
     @Test
-    void aRenewedPairIsStoredOnce() {
-        for (int stamp = 0; stamp < 100_000; stamp++) {
-            fixture.getBuffer().add(createKey(0), createId(0), stamp);
+    void aPairThatIsRenewedAfterEachExpiryFillsNoBlocks() {
+        for (int count = 0; count < 100_000; count++) {
+            streamTime += WINDOW + 1;
+            fixture.getBuffer().add(createKey(0), createId(0), streamTime);
         }
-        fixture.commit(100_000);
+        fixture.commit(streamTime);
         fixture.checkpoint();
         fixture.restart();
         fixture.runMaintenance();
         fixture.fileSystem.readCount = 0;
 
-        assertThat(fixture.getBuffer().contains(createKey(0), createId(0), WINDOW + 99_999))
+        assertThat(fixture.getBuffer().contains(createKey(0), createId(0), streamTime + WINDOW))
                 .isTrue();
-        assertThat(fixture.fileSystem.readCount).isLessThanOrEqualTo(3);
-        assertThat(fixture.getBuffer().contains(createKey(0), createId(0), WINDOW + 100_000))
+        assertThat(fixture.fileSystem.readCount)
+                .as("the index, a block, and the key of two entries")
+                .isLessThanOrEqualTo(4);
+        assertThat(fixture.getBuffer().contains(createKey(0), createId(0), streamTime + WINDOW + 1))
                 .isFalse();
     }
 

@@ -1,0 +1,17 @@
+package dev.attest.store;
+
+/**
+ * Takes the first bucket digests of windowed sets with entries of format version 1 from the changelog, while their task
+ * runs. No commit covers those digests before the owner's copy has matched them. Used by the store's thread.
+ */
+public interface DigestMigration {
+    /** Returns the changelog offset from which {@link #addCommit} needs the commits. */
+    long getStartOffset();
+
+    /**
+     * Adds the next commit of the changelog, and returns whether the migration has ended.
+     *
+     * @throws CorruptionException if the copy does not hold the changelog's entries
+     */
+    boolean addCommit(CommitRecord record);
+}

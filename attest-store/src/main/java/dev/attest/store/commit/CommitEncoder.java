@@ -1,0 +1,81 @@
+package dev.attest.store.commit;
+
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitHash;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.InputProgress;
+import dev.attest.store.RebuildStart;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes consecutive commits of one writer, and decides which of them carry their {@link CommitSchema}. */
+public final class CommitEncoder {
+    /** With {@link #SCHEMA_INTERVAL_BYTES}, bounds what a reader fetches to decode an arbitrary commit. */
+    private static final int SCHEMA_INTERVAL_COMMITS = 64;
+
+    private static final int SCHEMA_INTERVAL_BYTES = 64 << 10;
+
+    private final long intervalBytes;
+    private int remainingCommitCount;
+    private long remainingBytes;
+
+    public CommitEncoder() {
+        this(SCHEMA_INTERVAL_BYTES);
+    }
+
+    /** The changelog is cut only before a record with a schema, and one follows after {@code maxIntervalBytes}. */
+    public CommitEncoder(long maxIntervalBytes) {
+        intervalBytes = Math.min(maxIntervalBytes, SCHEMA_INTERVAL_BYTES);
+    }
+
+    /** Returns an offset from which a reader can decode the next commit of {@code chain}. */
+    public long getStartOffset(CommitChain chain) {
+        CommitHeader.Extension reusable = findReusableSchema(chain);
+        return reusable == null ? chain.nextOffset() : reusable.schemaOffset();
+    }
+
+    /** Encodes the next commit of {@code chain}. */
+    public EncodedCommitRecord encode(
+            CommitChain chain,
+            InputProgress progress,
+            RebuildStart rebuildStart,
+            int flags,
+            long stateDigest,
+            List<TableSection> sections) {
+        CommitHeader.Extension extension = null;
+        if (chain.getNextVersion() != FormatVersion.V1) {
+            CommitHeader.Extension reusable = findReusableSchema(chain);
+            if (reusable != null && SchemaCodec.isSchemaOf(reusable.schema(), progress, sections)) {
+                extension = new CommitHeader.Extension(reusable.schema(), reusable.schemaOffset(), stateDigest);
+            } else {
+                extension = new CommitHeader.Extension(
+                        SchemaCodec.createSchema(progress, sections), chain.nextOffset(), stateDigest);
+                flags |= EncodedCommitRecord.SCHEMA_FLAG;
+                remainingCommitCount = SCHEMA_INTERVAL_COMMITS;
+                remainingBytes = intervalBytes;
+            }
+            remainingCommitCount--;
+        }
+        CommitHeader parent = chain.parent();
+        EncodedCommitRecord record = EncodedCommitRecord.encode(
+                new CommitHeader(
+                        chain.getNextPosition().sequence(),
+                        CommitHash.NONE,
+                        parent == null ? CommitHash.NONE : parent.hash(),
+                        chain.sessionId(),
+                        chain.claimOffset(),
+                        progress,
+                        rebuildStart,
+                        extension),
+                flags,
+                sections);
+        remainingBytes -= record.getByteCount();
+        return record;
+    }
+
+    private CommitHeader.@Nullable Extension findReusableSchema(CommitChain chain) {
+        CommitHeader parent = chain.parent();
+        return parent != null && remainingCommitCount > 0 && remainingBytes > 0 ? parent.extension() : null;
+    }
+}

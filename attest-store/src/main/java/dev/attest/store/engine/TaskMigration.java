@@ -1,0 +1,52 @@
+package dev.attest.store.engine;
+
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.DigestMigration;
+import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.commit.TableSection;
+import dev.attest.store.table.WindowedSetTable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The migrations of a task's windowed sets, by store name, as of the commit {@code end}. */
+record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> sets) implements DigestMigration {
+    /** Returns null if no set is ready for one. */
+    static @Nullable TaskMigration startMigration(TaskState state) {
+        Map<String, WindowedSetTable.Migration> sets = new HashMap<>();
+        for (TaskState.Store store : state.getStores()) {
+            WindowedSetTable.Migration migration =
+                    store.table() instanceof WindowedSetTable set ? set.startMigration() : null;
+            if (migration != null) {
+                sets.put(store.definition().name(), migration);
+            }
+        }
+        return sets.isEmpty()
+                ? null
+                : new TaskMigration(
+                        Objects.requireNonNull(state.getLastCommit()).header(), sets);
+    }
+
+    @Override
+    public long getStartOffset() {
+        return end.rebuildStart().offset();
+    }
+
+    @Override
+    public boolean addCommit(CommitRecord record) {
+        CommitHeader header = record.getHeader();
+        for (TableSection section : ((EncodedCommitRecord) record).getSections()) {
+            WindowedSetTable.Migration set = sets.get(section.definition().name());
+            if (set != null && header.sequence() >= end.rebuildStart().sequence()) {
+                set.addSection(section.openReader(), header.getVersion());
+            }
+        }
+        if (header.sequence() < end.sequence()) {
+            return false;
+        }
+        sets.values().forEach(WindowedSetTable.Migration::verifyCopy);
+        return true;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.attest.store.set;
+
+import dev.attest.store.FormatVersion;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.table.WindowedSetTable;
+import java.util.function.Consumer;
+
+/** Computes a set's bucket digests at one commit from the changelog, and compares them with a copy's. */
+final class SetMigration implements WindowedSetTable.Migration {
+    private final BucketDigests logged;
+    private final PairHasher hasher;
+    private final Consumer<Tally> comparison;
+
+    /** {@code comparison} receives the changelog's combined buckets. */
+    SetMigration(BucketLayout buckets, PairHasher hasher, Consumer<Tally> comparison) {
+        logged = new BucketDigests(buckets);
+        this.hasher = hasher;
+        this.comparison = comparison;
+    }
+
+    @Override
+    public void addSection(ByteReader section, FormatVersion version) {
+        EntryLog entries = new EntryLog(hasher);
+        SectionCodec.readEntries(section, SetState.readFrom(section, 0, version), entries, logged);
+        entries.releaseArray();
+    }
+
+    @Override
+    public void verifyCopy() {
+        comparison.accept(logged.combineBuckets(logged.getLayout()));
+    }
+}

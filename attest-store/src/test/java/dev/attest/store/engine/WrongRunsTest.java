@@ -1,0 +1,331 @@
+package dev.attest.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.DigestMigration;
+import dev.attest.store.Evidence;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
+import dev.attest.store.WriteBuffer;
+import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.LocalFileSystem;
+import dev.attest.store.set.WindowedSetFactory;
+import dev.attest.store.table.TableSummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Manifests that are consistent in themselves, and name a commit of the log, but not the runs of its state. */
+class WrongRunsTest {
+    private static final TaskIdentity IDENTITY = new TaskIdentity("cluster", new UUID(1, 1), 0);
+    private static final List<StoreDefinition> DEFINITIONS = List.of(
+            new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 604_800),
+            new StoreDefinition("totals", StoreDefinition.Kind.KEY_VALUE, 0));
+    private static final long NOW_SECONDS = 1_800_000_000;
+    private static final int RUN_COUNT = 3;
+
+    private final List<CommittedRecord> log = new ArrayList<>();
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @TempDir
+    Path path;
+
+    /** A manifest's entry of one store, divided into what precedes the runs and the description of each. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record StoreEntry(Manifest.TableEntry original, byte[] state, List<byte[]> runs) {
+        /** Lists the files at {@code fileIndexes} with the descriptions at {@code runIndexes}, and adjusts the retired entries. */
+        Manifest.TableEntry selectRuns(List<Integer> fileIndexes, List<Integer> runIndexes) {
+            ByteWriter section = new ByteWriter(256);
+            section.writeBytes(state, 0, state.length);
+            if (original.definition().kind() == StoreDefinition.Kind.WINDOWED_SET) {
+                TableSummary inserted = WindowedSetFactory.readSummary(new ByteReader(state));
+                List<TableSummary> held = runIndexes.stream()
+                        .map(index -> WindowedSetFactory.readSummary(new ByteReader(runs.get(index))))
+                        .toList();
+                section.writeVarLong(inserted.entryCount()
+                        - held.stream().mapToLong(TableSummary::entryCount).sum());
+                section.writeLong(inserted.digest()
+                        - held.stream().mapToLong(TableSummary::digest).sum());
+            }
+            runIndexes.forEach(index -> section.writeBytes(runs.get(index), 0, runs.get(index).length));
+            return new Manifest.TableEntry(
+                    original.definition(),
+                    fileIndexes.stream().map(original.files()::get).toList(),
+                    section.toByteArray());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 012, INTACT",
+        "0, 210, INTACT",
+        "0, '', DAMAGED",
+        "0, 01, DAMAGED",
+        "0, 02, DAMAGED",
+        "0, 12, DAMAGED",
+        "0, 0122, DAMAGED",
+        "1, 012, INTACT",
+        "1, '', DAMAGED",
+        "1, 01, DAMAGED",
+        "1, 02, DAMAGED",
+        "1, 12, DAMAGED",
+        "1, 102, DAMAGED",
+        "1, 021, DAMAGED",
+        "1, 0112, DAMAGED"
+    })
+    void missingExtraOrReorderedRunsAreFoundAtOpen(int storeIndex, String runIndexes, Evidence.Kind expected)
+            throws IOException {
+        writeRuns(FormatVersion.V2);
+        List<Integer> indexes =
+                runIndexes.chars().mapToObj(Character::getNumericValue).toList();
+
+        replaceStore(storeIndex, readStore(storeIndex).selectRuns(indexes, indexes));
+
+        assertEvidence(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void runWithTheDigestsOfAnotherIsFoundAtOpen(int storeIndex) throws IOException {
+        writeRuns(FormatVersion.V2);
+
+        replaceStore(storeIndex, readStore(storeIndex).selectRuns(List.of(1, 0, 2), List.of(0, 1, 2)));
+
+        assertEvidence(Evidence.Kind.DAMAGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void missingStoreIsFoundAtOpen(int storeIndex) throws IOException {
+        writeRuns(FormatVersion.V2);
+        Manifest manifest = readManifest();
+
+        writeManifest(new Manifest(
+                IDENTITY, manifest.range(), List.of(manifest.tables().get(storeIndex))));
+
+        assertEvidence(Evidence.Kind.DAMAGED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V1, 0", "V1, 1", "V2, 0", "V2, 1"})
+    void storeOfAnEarlierCommitWithoutAStateDigestIsFoundByTheLog(FormatVersion version, int storeIndex)
+            throws IOException {
+        writeRun(version);
+        Manifest.TableEntry outdated = readManifest().tables().get(storeIndex);
+        writeRun(version);
+        replaceStore(storeIndex, outdated);
+        CommitPoint commit = readManifest().getCommit();
+        CommitHeader header = commit.header();
+        CommitHeader withoutDigest = new CommitHeader(
+                header.sequence(),
+                header.hash(),
+                header.parentHash(),
+                header.sessionId(),
+                header.claimOffset(),
+                header.progress(),
+                header.rebuildStart(),
+                version == FormatVersion.V1
+                        ? null
+                        : new CommitHeader.Extension(
+                                header.extension().schema(),
+                                header.extension().schemaOffset(),
+                                CommitHeader.NO_DIGEST));
+        writeManifest(new Manifest(
+                IDENTITY,
+                new AppliedRange(1, new CommitPoint(withoutDigest, commit.offset()), false),
+                readManifest().tables()));
+        assertEvidence(Evidence.Kind.INTACT);
+
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            assertThatThrownBy(() -> store.verifyLastCommit(log.get(1).record()))
+                    .isInstanceOf(CorruptionException.class)
+                    .hasMessageContaining("but the log has");
+        }
+    }
+
+    @Test
+    void migrationRefusesACopyOfVersion1ThatLacksARun() throws IOException {
+        writeRuns(FormatVersion.V1);
+        replaceStore(0, readStore(0).selectRuns(List.of(0, 2), List.of(0, 2)));
+        assertEvidence(Evidence.Kind.INTACT);
+
+        assertThatThrownBy(this::runMigration)
+                .isInstanceOf(CorruptionException.class)
+                .hasMessageContaining("compared with the changelog, windowed set seen has 3 entries");
+
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            store.wipe();
+            log.forEach(store::apply);
+            writeCheckpoint(store);
+        }
+        runMigration();
+        assertEvidence(Evidence.Kind.INTACT);
+    }
+
+    @Test
+    void copyThatLacksARunFailsOnceAnotherHasMigrated(@TempDir Path otherPath) throws IOException {
+        writeRuns(FormatVersion.V1);
+        replaceStore(0, readStore(0).selectRuns(List.of(0, 2), List.of(0, 2)));
+        Path damagedPath = path;
+        path = otherPath;
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            log.forEach(store::apply);
+            writeCheckpoint(store);
+        }
+        runMigration();
+
+        path = damagedPath;
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            log.subList(RUN_COUNT, log.size()).forEach(store::apply);
+            assertThat(store.prepareWriteBuffer()).isFalse();
+            assertThatThrownBy(() -> store.openWriteBuffer(DEFINITIONS))
+                    .isInstanceOf(CorruptionException.class)
+                    .hasMessageContaining("state digest");
+        }
+    }
+
+    @Test
+    void keyValueRunsOfVersion1AreScannedAfterTheFirstCommitOfVersion2() throws IOException {
+        writeRuns(FormatVersion.V1);
+        replaceStore(1, readStore(1).selectRuns(List.of(0, 2), List.of(0, 2)));
+
+        assertThatThrownBy(this::runMigration)
+                .isInstanceOf(CorruptionException.class)
+                .hasMessageContaining("store 'totals' has 2 entries");
+    }
+
+    /** Commits continue while the migration reads the log. */
+    private void runMigration() {
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            WriteBuffer buffer = store.openWriteBuffer(DEFINITIONS);
+            store.setMinFormatVersion(FormatVersion.V2);
+            commitEntry(store, buffer);
+            store.requestCheckpoint();
+            IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
+            DigestMigration migration = store.startDigestMigration();
+            for (int offset = (int) migration.getStartOffset();
+                    !migration.addCommit(log.get(offset).record());
+                    offset++) {
+                commitEntry(store, buffer);
+            }
+            assertThat(store.startDigestMigration()).isNull();
+            commitEntry(store, buffer);
+            writeCheckpoint(store);
+        }
+    }
+
+    private void writeRuns(FormatVersion version) {
+        IntStream.range(0, RUN_COUNT).forEach(unused -> writeRun(version));
+    }
+
+    private void writeRun(FormatVersion version) {
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            store.setMinFormatVersion(version);
+            commitEntry(store, store.openWriteBuffer(DEFINITIONS));
+            writeCheckpoint(store);
+        }
+    }
+
+    private void commitEntry(TaskStore store, WriteBuffer buffer) {
+        byte[] key = {(byte) log.size()};
+        buffer.getWindowedSet("seen").add(key, key, NOW_SECONDS);
+        buffer.getKeyValueStore("totals").put(key, key);
+        log.add(new CommittedRecord(
+                buffer.seal(new UUID(2, 2), 0, new InputProgress(new TreeMap<>(), 1000 * NOW_SECONDS)), log.size()));
+        store.apply(log.get(log.size() - 1));
+    }
+
+    private static void writeCheckpoint(TaskStore store) {
+        store.requestCheckpoint();
+        store.runMaintenance(0);
+        assertThat(store.getDurableCommit()).isEqualTo(store.getLastCommit());
+    }
+
+    private StoreEntry readStore(int storeIndex) throws IOException {
+        boolean isVersion2 = readManifest().getVersion() == FormatVersion.V2;
+        Manifest.TableEntry table = readManifest().tables().get(storeIndex);
+        boolean isSet = table.definition().kind() == StoreDefinition.Kind.WINDOWED_SET;
+        ByteReader input = new ByteReader(table.section());
+        byte[] state = readFields(input, !isSet ? "vvvv8vvvv" : isVersion2 ? "v8vvvvvvvv" : "v8vvvvvv");
+        readFields(input, isSet ? "v8" : "");
+        String runFields = isSet ? "v8vvvvvvv" + (isVersion2 ? "vvvvvv8" : "") : isVersion2 ? "vv88" : "vv";
+        List<byte[]> runs =
+                table.files().stream().map(file -> readFields(input, runFields)).toList();
+        input.requireEnd();
+        assertThat(runs).hasSize(RUN_COUNT);
+        return new StoreEntry(table, state, runs);
+    }
+
+    /** In {@code types}, {@code v} is a varint and {@code 8} has 8 bytes. */
+    private static byte[] readFields(ByteReader input, String types) {
+        int start = input.getPosition();
+        types.chars().forEach(type -> {
+            if (type == 'v') {
+                input.readVarLong();
+            } else {
+                input.readLong();
+            }
+        });
+        return Arrays.copyOfRange(input.getArray(), start, input.getPosition());
+    }
+
+    private void replaceStore(int storeIndex, Manifest.TableEntry table) throws IOException {
+        Manifest manifest = readManifest();
+        List<Manifest.TableEntry> tables = new ArrayList<>(manifest.tables());
+        tables.set(storeIndex, table);
+        writeManifest(new Manifest(IDENTITY, manifest.range(), tables));
+    }
+
+    private Manifest readManifest() throws IOException {
+        return Manifest.decode(Files.readAllBytes(path.resolve("0/MANIFEST")));
+    }
+
+    private void writeManifest(Manifest manifest) throws IOException {
+        Files.write(path.resolve("0/MANIFEST"), manifest.encode());
+    }
+
+    private void assertEvidence(Evidence.Kind expected) {
+        TaskInspector inspector = new TaskInspector(new LocalFileSystem(), path);
+        assertThat(inspector.verifyTask(IDENTITY).evidence().kind()).isEqualTo(expected);
+        assertThat(inspector.verifyTaskContent(IDENTITY).evidence().kind()).isEqualTo(expected);
+        try (StateDirectory directory = openDirectory()) {
+            assertThat(directory.openTask(IDENTITY).getEvidence().kind()).isEqualTo(expected);
+        }
+    }
+
+    private StateDirectory openDirectory() {
+        return StateDirectories.open(
+                new LocalFileSystem(), path, StoreOptions.forMemoryBudget(64 << 20), Runnable::run, random);
+    }
+}
