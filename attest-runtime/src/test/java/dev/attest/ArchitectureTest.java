@@ -91,6 +91,7 @@ class ArchitectureTest {
                         "..control..",
                         "..execution..",
                         "dev.attest.protocol..",
+                        "..membership..",
                         "..placement..",
                         "..task..")
                 .should()

@@ -4,6 +4,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.membership.Heartbeat;
 import dev.attest.task.CopyReport;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,9 +24,9 @@ final class ClusterStatusBuilder {
     private ClusterStatusBuilder() {}
 
     static ClusterStatus build(
-            List<Integer> leaders, @Nullable WorkerId coordinator, List<Peer> livePeers, ControlView control) {
+            List<Integer> leaders, @Nullable WorkerId coordinator, List<Heartbeat> heartbeats, ControlView control) {
         ClusterStatusBuilder builder = new ClusterStatusBuilder();
-        livePeers.forEach(builder::addWorker);
+        heartbeats.forEach(builder::addWorker);
         return new ClusterStatus(
                 builder.workers.containsKey(coordinator) ? coordinator : null,
                 builder.workers.values().stream()
@@ -37,21 +38,20 @@ final class ClusterStatusBuilder {
                         .toList());
     }
 
-    private void addWorker(Peer peer) {
-        Heartbeat heartbeat = peer.heartbeat;
-        Heartbeat.Details details = peer.details;
-        if (heartbeat != null && details != null) {
+    private void addWorker(Heartbeat heartbeat) {
+        Heartbeat.Details details = heartbeat.details();
+        if (details != null) {
             workers.put(
-                    peer.id,
+                    heartbeat.worker(),
                     new ClusterStatus.Worker(
-                            peer.id,
+                            heartbeat.worker(),
                             details.workerName(),
                             details.zone(),
                             details.threadCount(),
                             heartbeat.uptimeMs(),
                             heartbeat.stalledMs(),
-                            peer.isLeaving()));
-            details.copies().forEach(copy -> reports.put(new CopyKey(peer.id, copy.partition()), copy));
+                            heartbeat.state() == Heartbeat.State.LEAVING));
+            details.copies().forEach(copy -> reports.put(new CopyKey(heartbeat.worker(), copy.partition()), copy));
         }
     }
 

@@ -9,6 +9,9 @@ import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
+import dev.attest.membership.Heartbeat;
+import dev.attest.membership.LeaderHeartbeat;
+import dev.attest.membership.MembershipSettings;
 import dev.attest.runtime.Clock;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputPosition;
@@ -39,7 +42,10 @@ public final class ClusterStatusReader {
     private final Topics topics;
     private final Semaphore wakeups = new Semaphore(0);
     private final ControlState control = new ControlState();
-    private final Map<WorkerId, Peer> peers = new LinkedHashMap<>();
+
+    /** The last heartbeat of each worker, with its last details. */
+    private final Map<WorkerId, Heartbeat> heartbeats = new LinkedHashMap<>();
+
     private final Set<WorkerId> liveWorkers = new HashSet<>();
 
     private ClusterStatusReader(Log log, String applicationId) {
@@ -100,7 +106,7 @@ public final class ClusterStatusReader {
     }
 
     private void readHeartbeats(LogReader reader) throws InterruptedException {
-        Leadership leadership = findLeadership();
+        LeaderHeartbeat leadership = findLeadership();
         OffsetRange range = log.getOffsets(topics.getHeartbeat()).join();
         long backlog = BACKLOG_PER_WORKER * (leadership == null ? 1L : leadership.workerCount() + 1L);
         long position = Math.max(range.start(), range.end() - backlog);
@@ -136,26 +142,29 @@ public final class ClusterStatusReader {
             return;
         }
         if (heartbeat.state() == Heartbeat.State.EXITED) {
-            peers.remove(heartbeat.worker());
+            heartbeats.remove(heartbeat.worker());
             return;
         }
-        Peer peer = peers.computeIfAbsent(heartbeat.worker(), Peer::new);
-        peer.heartbeat = heartbeat;
-        if (heartbeat.details() != null) {
-            peer.details = heartbeat.details();
-        }
+        heartbeats.merge(
+                heartbeat.worker(),
+                heartbeat,
+                (previous, next) -> next.details() != null
+                        ? next
+                        : new Heartbeat(
+                                next.worker(), next.uptimeMs(), next.state(), next.stalledMs(), previous.details()));
         if (isNew) {
-            liveWorkers.add(peer.id);
+            liveWorkers.add(heartbeat.worker());
         }
     }
 
     private boolean hasAllHeartbeats(long waitedMs) {
-        if (peers.values().stream().anyMatch(peer -> liveWorkers.contains(peer.id) && peer.details == null)) {
-            return waitedMs >= LIVENESS_TIMEOUT_MS + HeartbeatSender.DETAILS_INTERVAL_MS;
+        if (heartbeats.values().stream()
+                .anyMatch(heartbeat -> liveWorkers.contains(heartbeat.worker()) && heartbeat.details() == null)) {
+            return waitedMs >= LIVENESS_TIMEOUT_MS + MembershipSettings.DEFAULT.detailsIntervalMs();
         }
         return waitedMs >= LIVENESS_TIMEOUT_MS
-                || (!peers.isEmpty()
-                        && liveWorkers.containsAll(peers.keySet())
+                || (!heartbeats.isEmpty()
+                        && liveWorkers.containsAll(heartbeats.keySet())
                         && control.listPartitions().stream()
                                 .map(partition -> control.getTask(partition).placement())
                                 .allMatch(placement -> placement == null
@@ -164,24 +173,24 @@ public final class ClusterStatusReader {
                                                 placement.value().owner())));
     }
 
-    private @Nullable Leadership findLeadership() {
+    private @Nullable LeaderHeartbeat findLeadership() {
         return control.getRecentBeacons().stream()
-                .map(beacon -> Leadership.decode(beacon.value()))
+                .map(beacon -> LeaderHeartbeat.decode(beacon.value()))
                 .reduce((current, next) -> next.supersedes(current) ? next : current)
                 .orElse(null);
     }
 
     private ClusterStatus createStatus(List<Integer> leaders) {
-        List<Peer> livePeers = peers.values().stream()
-                .filter(peer -> liveWorkers.contains(peer.id))
+        List<Heartbeat> liveHeartbeats = heartbeats.values().stream()
+                .filter(heartbeat -> liveWorkers.contains(heartbeat.worker()))
                 .toList();
-        Leadership leadership = findLeadership();
+        LeaderHeartbeat leadership = findLeadership();
         return ClusterStatusBuilder.build(
                 leaders,
                 leadership == null
                         ? null
                         : leadership.succession().stream().findFirst().orElse(null),
-                livePeers,
+                liveHeartbeats,
                 control);
     }
 }

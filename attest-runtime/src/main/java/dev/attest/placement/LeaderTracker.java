@@ -2,8 +2,14 @@ package dev.attest.placement;
 
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
+import dev.attest.membership.MembershipContext;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,7 +31,7 @@ final class LeaderTracker {
     /** Tasks are grouped by both leaders only if that leaves groups of at least this mean size. */
     private static final int MIN_GROUP_SIZE = 4;
 
-    private final PlacementContext context;
+    private final MembershipContext context;
 
     /** The changelog, then the output topic whose replicas it was given, if there is one. */
     private final List<String> topicNames;
@@ -35,11 +41,12 @@ final class LeaderTracker {
     private long lastChangeMs = Long.MIN_VALUE / 2;
     private List<Integer> leaders = List.of();
     private List<Integer> outputLeaders = List.of();
-    private int[] groupIds = new int[0];
+    private List<TaskView.Brokers> brokers = List.of();
+    private @Nullable LogDescription accepted;
     private long splitCount;
     private long loggedSplitCount;
 
-    LeaderTracker(PlacementContext context) {
+    LeaderTracker(MembershipContext context) {
         this.context = context;
         Topics topics = context.topics();
         topicNames = Stream.concat(
@@ -61,7 +68,10 @@ final class LeaderTracker {
             request = null;
         }
         if (request == null && nowMs - requestMs >= REFRESH_INTERVAL_MS) {
-            request = context.log().describeTopics(topicNames);
+            request = context.log()
+                    .describeTopics(Stream.concat(topicNames.stream(), context.topics().inputs().stream())
+                            .distinct()
+                            .toList());
             requestMs = nowMs;
         }
         if (splitCount > loggedSplitCount && isStable(nowMs)) {
@@ -78,25 +88,43 @@ final class LeaderTracker {
     private void accept(LogDescription description, long nowMs) {
         LogDescription.Topic changelog = description.topics().get(topicNames.get(0));
         LogDescription.Topic output = description.topics().get(topicNames.get(topicNames.size() - 1));
-        if (changelog == null) {
+        if (changelog == null || description.equals(accepted)) {
             return;
         }
+        accepted = description;
         if (output == null || output.getPartitionCount() != changelog.getPartitionCount()) {
             output = changelog;
         }
-        if (changelog.leaders().equals(leaders) && output.leaders().equals(outputLeaders)) {
-            return;
-        }
+
         if (hasMoved(leaders, changelog.leaders()) || hasMoved(outputLeaders, output.leaders())) {
             lastChangeMs = nowMs;
         }
         leaders = changelog.leaders();
         outputLeaders = output.leaders();
-        groupIds = computeGroupIds(leaders, outputLeaders);
+        brokers = computeBrokers(description, changelog);
         splitCount = IntStream.range(0, leaders.size())
                 .filter(partition -> !leaders.get(partition).equals(outputLeaders.get(partition)))
                 .count();
         loggedSplitCount = Math.min(loggedSplitCount, splitCount);
+    }
+
+    private List<TaskView.Brokers> computeBrokers(LogDescription description, LogDescription.Topic changelog) {
+        int[] groupIds = computeGroupIds(leaders, outputLeaders);
+        Map<Set<Integer>, Integer> replicaGroups = new HashMap<>();
+        List<TaskView.Brokers> result = new ArrayList<>();
+        for (int partition = 0; partition < groupIds.length; partition++) {
+            Set<Integer> taskLeaders = new HashSet<>(List.of(leaders.get(partition), outputLeaders.get(partition)));
+            for (String name : context.topics().inputs()) {
+                LogDescription.Topic input = description.topics().get(name);
+                if (input != null && partition < input.getPartitionCount()) {
+                    taskLeaders.add(input.leaders().get(partition));
+                }
+            }
+            int replicaGroup = replicaGroups.computeIfAbsent(
+                    Set.of(changelog.leaders().get(partition)), key -> replicaGroups.size());
+            result.add(new TaskView.Brokers(groupIds[partition], replicaGroup, taskLeaders));
+        }
+        return result;
     }
 
     /** The first leaders of a new topic are no change. */
@@ -122,20 +150,16 @@ final class LeaderTracker {
                 : leaders.stream().mapToInt(Integer::intValue).toArray();
     }
 
-    /** Returns a number that is equal for tasks whose transactions touch the same brokers. */
-    int getGroupId(int partition) {
-        return partition < groupIds.length ? groupIds[partition] : -1;
-    }
-
-    boolean hasLeaderlessPartition() {
-        return leaders.contains(-1);
+    TaskView.Brokers getBrokers(int partition) {
+        return partition < brokers.size() ? brokers.get(partition) : new TaskView.Brokers(-1, -1, Set.of());
     }
 
     boolean isStable(long nowMs) {
         return nowMs - lastChangeMs >= STABILITY_MS;
     }
 
-    long getLastChangeMs() {
-        return lastChangeMs;
+    /** Returns when a leader last moved or was missing. */
+    long getLastFailureMs(long nowMs) {
+        return leaders.contains(-1) ? nowMs : lastChangeMs;
     }
 }

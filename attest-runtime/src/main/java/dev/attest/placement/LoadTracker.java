@@ -1,6 +1,9 @@
 package dev.attest.placement;
 
 import dev.attest.control.WorkerId;
+import dev.attest.membership.Heartbeat;
+import dev.attest.membership.Member;
+import dev.attest.membership.MembershipSettings;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.Arrays;
@@ -14,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * measured once it has caught up or is falling behind.
  */
 final class LoadTracker {
-    /** Long enough that a burst or an outage of a few seconds stays within {@link #DEADBAND}. */
+    /** Long enough that a burst or an outage of a few seconds moves no task. */
     private static final double TIME_CONSTANT_MS = 60_000;
 
     /** A weight follows its measurement only when they differ by more than this fraction. */
-    private static final double DEADBAND = 0.2;
+    private static final double DEADBAND = 0.05;
 
     /** Every task counts this many records per second extra, so that a trickle of traffic moves nothing. */
     private static final double BASE_RATE = 20;
@@ -27,15 +30,12 @@ final class LoadTracker {
     private static final double BASE_FRACTION = 0.25;
 
     /** The time after which a reader has measured every running task. Balancing waits for it. */
-    static final long WARM_UP_MS = 3 * HeartbeatSender.DETAILS_INTERVAL_MS;
+    static final long WARM_UP_MS = 3 * MembershipSettings.DEFAULT.detailsIntervalMs();
 
     private static final long MIN_SAMPLE_INTERVAL_MS = 1_000;
 
-    /** The input lag up to which a task has caught up. */
-    static final long MAX_CAUGHT_UP_LAG = 256;
-
     /** A task that has not caught up after this long is overloaded, and is measured regardless. */
-    static final long MAX_CATCH_UP_MS = 60_000;
+    private static final long MAX_CATCH_UP_MS = 60_000;
 
     private static final long UNKNOWN_LAG = Long.MAX_VALUE;
 
@@ -59,7 +59,7 @@ final class LoadTracker {
     void onHeartbeat(Heartbeat heartbeat) {
         Heartbeat.Details details = heartbeat.details();
         for (CopyReport copy : details == null ? List.<CopyReport>of() : details.copies()) {
-            if (copy.phase() == PhaseName.RUNNING && copy.partition() < samples.length) {
+            if (copy.phase() == PhaseName.RUNNING && copy.inputLag() >= 0 && copy.partition() < samples.length) {
                 addSample(copy, heartbeat);
             }
         }
@@ -83,7 +83,7 @@ final class LoadTracker {
         boolean isLagKnown = arrivedCount != previous.arrivedCount() || ownedMs >= WARM_UP_MS;
         long inputLag = isLagKnown ? copy.inputLag() : UNKNOWN_LAG;
         boolean isValid = previous.isValid()
-                || inputLag <= MAX_CAUGHT_UP_LAG
+                || inputLag <= Member.MAX_CAUGHT_UP_INPUT_LAG
                 || copy.inputLag() > previous.inputLag()
                 || ownedMs >= MAX_CATCH_UP_MS;
         samples[partition] =
@@ -113,8 +113,16 @@ final class LoadTracker {
         }
     }
 
-    boolean isEveryTaskMeasured() {
-        return Arrays.stream(measuredMs).allMatch(durationMs -> durationMs >= WARM_UP_MS);
+    /** Returns whether each task has been measured, or is not catching up after a long {@code observedMs} of heartbeats. */
+    boolean areWeightsKnown(long observedMs) {
+        return observedMs >= WARM_UP_MS
+                && IntStream.range(0, samples.length)
+                        .allMatch(partition -> measuredMs[partition] >= MIN_SAMPLE_INTERVAL_MS
+                                || (observedMs >= 2 * WARM_UP_MS && !isCatchingUp(samples[partition])));
+    }
+
+    private static boolean isCatchingUp(@Nullable Sample sample) {
+        return sample != null && !sample.isValid() && sample.inputLag() != UNKNOWN_LAG;
     }
 
     double getWeight(int partition) {

@@ -1,46 +1,52 @@
 package dev.attest.placement;
 
+import dev.attest.control.WorkerId;
+import dev.attest.membership.Election;
+import dev.attest.membership.HeartbeatReader;
+import dev.attest.membership.HeartbeatSender;
+import dev.attest.membership.Member;
+import dev.attest.membership.Membership;
+import dev.attest.membership.MembershipContext;
 import dev.attest.runtime.Actor;
+import dev.attest.task.PhaseName;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sends this worker's heartbeats, and acts as coordinator or deputy when it is one. */
+/** Sends this worker's heartbeats, and acts as coordinator or as its backup when it is one. */
 public final class PlacementActor implements Actor, AutoCloseable {
-    /** The state of a worker that reads heartbeats: the coordinator, a deputy, or a candidate while beacons are missing. */
+    /** The state of a worker that reads heartbeats: the coordinator, a backup, a candidate, or one that awaits a handover. */
     private final class Observer {
-        final FailureDetector detector = new FailureDetector(
-                context.worker(),
-                sender.getStartMs(),
-                context.settings(),
-                context.clock().getMonotonicMs());
-        final FirstStart firstStart = new FirstStart(context, detector);
+        final Membership membership = new Membership(context, sender.getStartMs());
         final LoadTracker loads = new LoadTracker(context.taskCount());
-        final FormerOwners formerOwners = new FormerOwners(context, detector);
-        final Coordinator coordinator = new Coordinator(context, detector, loads, formerOwners);
+
+        final Coordinator coordinator = new Coordinator(context, membership, loads);
         final HeartbeatReader reader = new HeartbeatReader(context, sender::requestDetails);
 
         long step(long nowMs) {
-            firstStart.updateIfDue(nowMs);
+
             boolean hasBacklog = reader.read(heartbeat -> {
-                detector.onHeartbeat(heartbeat, nowMs);
+                membership.onHeartbeat(heartbeat, nowMs);
                 loads.onHeartbeat(heartbeat);
             });
             if (hasBacklog) {
                 return 0;
             }
             long delayMs = Long.MAX_VALUE;
-            if (detector.getNextDeadlineMs() <= nowMs) {
+            if (membership.getNextDeadlineMs() <= nowMs) {
                 // Waiting for the next regular heartbeat would add half an interval to the detection, on average.
-                sender.requestHeartbeatAfter(detector.getNextDeadlineMs());
-            } else if (detector.getNextDeadlineMs() != Long.MAX_VALUE) {
-                delayMs = detector.getNextDeadlineMs() - nowMs;
+                sender.requestHeartbeatAfter(membership.getNextDeadlineMs());
+            } else if (membership.getNextDeadlineMs() != Long.MAX_VALUE) {
+                delayMs = membership.getNextDeadlineMs() - nowMs;
             }
-            if (detector.isCurrent(nowMs)) {
-                formerOwners.updateIfDue(nowMs);
-                election.writeBeaconIfDue(detector, nowMs);
+            if (membership.isCurrent(nowMs)) {
+
+                election.writeIfDue(membership, nowMs);
                 if (election.hasLease(nowMs)) {
-                    delayMs = Math.min(delayMs, coordinator.planIfDue(nowMs));
-                } else if (election.isDeputy()) {
+                    delayMs = Math.min(delayMs, coordinator.reconcileIfDue(nowMs));
+                } else if (election.isBackupCoordinator()) {
                     coordinator.warmUpIfDue(nowMs);
                 }
             }
@@ -48,12 +54,14 @@ public final class PlacementActor implements Actor, AutoCloseable {
         }
     }
 
-    private final PlacementContext context;
+    private final MembershipContext context;
     private final HeartbeatSender sender;
     private final Election election;
     private @Nullable Observer observer;
+    private boolean isAwaitingHandover;
+    private volatile int unprotectedTaskCount = -1;
 
-    public PlacementActor(PlacementContext context) {
+    public PlacementActor(MembershipContext context) {
         this.context = context;
         sender = new HeartbeatSender(context);
         election = new Election(context);
@@ -62,11 +70,11 @@ public final class PlacementActor implements Actor, AutoCloseable {
     @Override
     public long step() {
         long nowMs = context.clock().getMonotonicMs();
-        if (election.readBeacons(nowMs)) {
+        if (election.readLeaderHeartbeats(nowMs)) {
             sender.requestDetails();
         }
         long delayMs = Long.MAX_VALUE;
-        if (election.isObserver(nowMs)) {
+        if (isAwaitingHandover || election.isObserver(nowMs)) {
             if (observer == null) {
                 observer = new Observer();
             }
@@ -74,7 +82,40 @@ public final class PlacementActor implements Actor, AutoCloseable {
         } else {
             close();
         }
-        return Math.min(delayMs, sender.sendIfDue(context.clock().getMonotonicMs(), election.getOverdueMs(nowMs)));
+        unprotectedTaskCount =
+                observer != null && election.hasLease(nowMs) ? observer.coordinator.getUnprotectedTaskCount() : -1;
+        return Math.min(delayMs, sender.sendIfDue(context.clock().getMonotonicMs(), election));
+    }
+
+    /** Returns the live workers, or null unless this worker is the coordinator and has read recent heartbeats. */
+    public @Nullable Set<WorkerId> listLiveWorkers() {
+        long nowMs = context.clock().getMonotonicMs();
+        return observer != null && election.hasLease(nowMs) && observer.membership.isCurrent(nowMs)
+                ? observer.membership.listLiveMembers().stream()
+                        .map(Member::getId)
+                        .collect(Collectors.toSet())
+                : null;
+    }
+
+    /** Returns the number of tasks without a caught-up standby, or -1 unless this worker is the coordinator. Thread-safe. */
+    public int getUnprotectedTaskCount() {
+        return unprotectedTaskCount;
+    }
+
+    /**
+     * Returns when a worker that restores a standby of one of this worker's tasks last advanced a copy. From the first call
+     * on, this worker reads heartbeats.
+     */
+    public long pollHandoverProgressMs() {
+        isAwaitingHandover = true;
+        return Stream.ofNullable(observer)
+                .flatMap(current -> current.membership.listLiveMembers().stream())
+                .filter(member -> member.getCopies().values().stream()
+                        .anyMatch(copy -> copy.phase() == PhaseName.RESTORING
+                                && context.control().getTask(copy.partition()).isOwner(context.worker())))
+                .mapToLong(Member::getRestoreProgressMs)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** Announces that the worker is gone. Completes when the announcement is appended or has failed. */

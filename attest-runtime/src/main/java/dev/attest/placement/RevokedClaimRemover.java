@@ -4,6 +4,7 @@ import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
+import dev.attest.membership.MembershipContext;
 import dev.attest.protocol.ClaimRemoval;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class RevokedClaimRemover {
     private record Attempt(ClaimRemoval removal, long startMs) {}
 
-    private final PlacementContext context;
+    private final MembershipContext context;
     private final Map<Claim, Attempt> attempts = new LinkedHashMap<>();
 
-    RevokedClaimRemover(PlacementContext context) {
+    RevokedClaimRemover(MembershipContext context) {
         this.context = context;
     }
 
@@ -51,7 +52,8 @@ final class RevokedClaimRemover {
                 }
             }
         }
-        Placement next = new Placement(planned.partition(), planned.owner(), planned.standbys(), revokedClaims);
+        Placement next = new Placement(
+                planned.partition(), planned.owner(), planned.standbys(), revokedClaims, planned.target());
         return next.equals(current) ? null : next;
     }
 }

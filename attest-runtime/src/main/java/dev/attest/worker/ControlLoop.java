@@ -5,9 +5,9 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
+import dev.attest.membership.MembershipContext;
+import dev.attest.membership.WorkerReport;
 import dev.attest.placement.PlacementActor;
-import dev.attest.placement.PlacementContext;
-import dev.attest.placement.WorkerReport;
 import dev.attest.program.Program;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
@@ -47,6 +47,7 @@ final class ControlLoop extends Loop {
     private @Nullable PlacementActor placement;
     private @Nullable CompletableFuture<?> exitAnnouncement;
     private long deadlineMs = Long.MAX_VALUE;
+    private long handoverProgressMs = Long.MAX_VALUE;
     private long nextBalanceMs = Long.MIN_VALUE;
     private long nextWatchMs = Long.MIN_VALUE;
 
@@ -175,7 +176,7 @@ final class ControlLoop extends Loop {
                 context.settings().applicationId(),
                 taskCount,
                 dispatcher.getSlots().size());
-        return new PlacementActor(new PlacementContext(
+        return new PlacementActor(new MembershipContext(
                 context.ownership(),
                 context.settings(),
                 context.program().getTopics(),
@@ -188,10 +189,20 @@ final class ControlLoop extends Loop {
                 this));
     }
 
+    /** The timeout restarts while a copy that will replace one of this worker's advances. */
+    private long computeHandoverDeadlineMs() {
+        handoverProgressMs = Math.min(handoverProgressMs, getNowMs());
+        // Most handovers end sooner, so workers that stop together do not all read heartbeats.
+        if (placement != null && getNowMs() - handoverProgressMs >= HANDOVER_TIMEOUT_MS / 3) {
+            handoverProgressMs = Math.max(handoverProgressMs, placement.pollHandoverProgressMs());
+        }
+        return handoverProgressMs + HANDOVER_TIMEOUT_MS;
+    }
+
     /** Waits for the coordinator to move the tasks, closes the copies, and announces the exit, each with a timeout. */
     private void advanceShutdown() {
         if (!isClosing) {
-            deadlineMs = Math.min(deadlineMs, getNowMs() + HANDOVER_TIMEOUT_MS);
+            deadlineMs = computeHandoverDeadlineMs();
             if (dispatcher.ownsTasks() && context.monitor().getFault() == null && !hasReached(deadlineMs)) {
                 return;
             }

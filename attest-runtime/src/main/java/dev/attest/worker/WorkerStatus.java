@@ -1,7 +1,7 @@
 package dev.attest.worker;
 
 import dev.attest.control.WorkerId;
-import dev.attest.placement.WorkerReport;
+import dev.attest.membership.WorkerReport;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.control.WorkerId;
-import dev.attest.placement.WorkerReport;
+import dev.attest.membership.WorkerReport;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;

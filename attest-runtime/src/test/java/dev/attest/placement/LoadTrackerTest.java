@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.attest.control.WorkerId;
+import dev.attest.membership.Heartbeat;
+import dev.attest.membership.Reachability;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.List;
@@ -21,7 +23,11 @@ class LoadTrackerTest {
 
     private void report(long second, CopyReport... copies) {
         tracker.onHeartbeat(new Heartbeat(
-                WORKER, second * 1_000, Heartbeat.State.ACTIVE, 0, new Heartbeat.Details("", "", 1, List.of(copies))));
+                WORKER,
+                second * 1_000,
+                Heartbeat.State.ACTIVE,
+                0,
+                new Heartbeat.Details("", "", 1, List.of(copies), Reachability.UNKNOWN)));
         tracker.updateWeights();
     }
 

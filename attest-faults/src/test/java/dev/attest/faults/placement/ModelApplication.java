@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Placement;
-import dev.attest.control.WireReader;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Topics;
+import dev.attest.membership.LeaderHeartbeat;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** {@link ModelWorker}s with the default timeouts, and a record of what the control topic says. */
 final class ModelApplication {
@@ -63,6 +65,10 @@ final class ModelApplication {
     private List<WorkerId> succession = List.of();
 
     ModelApplication(long seed, int taskCount, int standbyCount) {
+        this(seed, taskCount, standbyCount, FeatureLevel.fromNumber(Integer.getInteger("attest.placement.level", 2)));
+    }
+
+    ModelApplication(long seed, int taskCount, int standbyCount, FeatureLevel level) {
         this.taskCount = taskCount;
         this.standbyCount = standbyCount;
         rates = new double[taskCount];
@@ -71,6 +77,9 @@ final class ModelApplication {
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(scheduler);
         cluster.createTopics(TOPICS, taskCount, 1 << 20);
+        if (level != FeatureLevel.LEVEL_1) {
+            raiseFeatureLevel(level);
+        }
         cluster.setListener((sessionId, records) -> records.stream()
                 .filter(record -> record.topic().equals(TOPICS.getControl().topic()) && record.value() != null)
                 .forEach(record -> observeRecord(ControlCodec.decodeValue(record.value()))));
@@ -89,6 +98,12 @@ final class ModelApplication {
         return application;
     }
 
+    void raiseFeatureLevel(FeatureLevel level) {
+        ControlRecord record = new ControlRecord.Level(level);
+        cluster.append(new ProducerRecord<>(
+                TOPICS.getControl().topic(), 0, ControlCodec.encodeKey(record), ControlCodec.encodeValue(record)));
+    }
+
     private void observeRecord(ControlRecord record) {
         if (record instanceof Placement placement) {
             Placement previous = placements[placement.partition()];
@@ -98,8 +113,7 @@ final class ModelApplication {
             placements[placement.partition()] = placement;
         } else if (record instanceof ControlRecord.Beacon beacon) {
             lastBeacon = beacon;
-            WireReader reader = new WireReader("beacon", beacon.payload(), 1);
-            succession = reader.readList(reader::readWorker);
+            succession = LeaderHeartbeat.decode(beacon).succession();
             beaconAuthors.add(succession.get(0));
         }
     }
@@ -198,5 +212,13 @@ final class ModelApplication {
             scheduler.runFor(10);
         }
         return scheduler.getMonotonicMs() - startMs;
+    }
+
+    int getLeader(int partition) {
+        return cluster.describeTopics(List.of(TOPICS.getChangelog()))
+                .topics()
+                .get(TOPICS.getChangelog())
+                .leaders()
+                .get(partition);
     }
 }

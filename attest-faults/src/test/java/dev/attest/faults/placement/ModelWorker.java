@@ -8,12 +8,14 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import dev.attest.membership.MembershipContext;
+import dev.attest.membership.WorkerReport;
 import dev.attest.placement.PlacementActor;
-import dev.attest.placement.PlacementContext;
-import dev.attest.placement.WorkerReport;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Loop;
+import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
@@ -24,10 +26,13 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * The production {@link PlacementActor} and {@link ControlReader} on a simulated log, with tasks that only follow the
@@ -37,6 +42,7 @@ final class ModelWorker extends Loop {
     static final long REBUILD_MS = 3_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long REPLAY_MS = 100;
+    private static final long STALL_REPORT_MS = 1_000;
     private static final int MAX_FIRST_FETCH_MS = 3_000;
     private static final int CATCH_UP_SPEED = 3;
     private static final long INITIAL_END_OFFSET = 100_000;
@@ -62,6 +68,13 @@ final class ModelWorker extends Loop {
     long rebuildMs = REBUILD_MS;
     boolean isLeaving;
     boolean canFence = true;
+
+    /** When it was cut off from each broker that it cannot reach. */
+    final Map<Integer, Long> cutTimesMs = new HashMap<>();
+
+    /** Added to the input lag of each running task. */
+    long extraInputLag;
+
     long stalledSinceMs = Long.MAX_VALUE;
     long cpuNanos;
     long maxStepNanos;
@@ -146,12 +159,12 @@ final class ModelWorker extends Loop {
         }
         if (placement == null) {
             LogDescription description = application.cluster.describeTopics(ModelApplication.TOPICS.listAll());
-            placement = new PlacementActor(new PlacementContext(
+            placement = new PlacementActor(new MembershipContext(
                     new OwnershipContext(id, control, writer, new Fencer(createFencingLog())),
                     settings,
                     ModelApplication.TOPICS,
                     application.taskCount,
-                    log,
+                    createProbedLog(),
                     this::createReport,
                     () -> description,
                     scheduler,
@@ -178,6 +191,27 @@ final class ModelWorker extends Loop {
         }
     }
 
+    private Stall findStall(int partition, Copy copy) {
+        Long cutMs =
+                copy.claim == null || cutTimesMs.isEmpty() ? null : cutTimesMs.get(application.getLeader(partition));
+        return cutMs == null || getNowMs() - cutMs < STALL_REPORT_MS
+                ? null
+                : new Stall(Stall.Cause.INPUT_UNREACHABLE, "", getNowMs() - cutMs);
+    }
+
+    /** Returns a log whose offset requests fail for a changelog partition on a broker that this worker cannot reach. */
+    private Log createProbedLog() {
+        return (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(),
+                new Class<?>[] {Log.class},
+                (proxy, method, arguments) -> method.getName().equals("getOffsets")
+                                && arguments[0] instanceof TopicPartition partition
+                                && partition.topic().equals(ModelApplication.TOPICS.getChangelog())
+                                && cutTimesMs.containsKey(application.getLeader(partition.partition()))
+                        ? CompletableFuture.failedFuture(new LogException("unreachable", null))
+                        : method.invoke(log, arguments));
+    }
+
     /** Returns a log whose {@code fence} is counted and can hang. */
     private Log createFencingLog() {
         return (Log) Proxy.newProxyInstance(
@@ -192,6 +226,13 @@ final class ModelWorker extends Loop {
         boolean isOwner = task.isOwner(id);
         boolean hasClaim =
                 task.claims().stream().anyMatch(claim -> claim.value().equals(copy.claim));
+        if (hasClaim
+                && copy.phase == PhaseName.RUNNING
+                && !cutTimesMs.isEmpty()
+                && cutTimesMs.containsKey(application.getLeader(partition))) {
+            // It can neither commit nor release.
+            return;
+        }
         if (copy.claim != null && (!isOwner || (copy.phase == PhaseName.RUNNING && !hasClaim))) {
             var unused = writer.appendTombstone(copy.claim);
             copy.claim = null;
@@ -274,15 +315,16 @@ final class ModelWorker extends Loop {
                             ? new Verdict(Verdict.Kind.REBUILD, "")
                             : null;
             reports.add(new CopyReport(
-                    partition,
-                    copy.phase,
-                    offset,
-                    lag,
-                    copy.phase == PhaseName.RUNNING ? copy.inputLag : 0,
-                    verdict,
-                    false,
-                    (long) copy.processedCount,
-                    application.copyBytes));
+                            partition,
+                            copy.phase,
+                            offset,
+                            lag,
+                            copy.phase == PhaseName.RUNNING ? copy.inputLag + extraInputLag : 0,
+                            verdict,
+                            false,
+                            (long) copy.processedCount,
+                            application.copyBytes)
+                    .withStall(findStall(partition, copy)));
         });
         return new WorkerReport(Math.max(0, getNowMs() - stalledSinceMs), isLeaving, reports);
     }

@@ -11,13 +11,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Outages of workers that keep their disks, with large copies, slow rebuilds, skewed load and input backlogs. */
 class OutageTest {
     private static final int TASKS_PER_WORKER = 13;
     private static final int BROKER_COUNT = 6;
 
-    private final Random random = new Random(Integer.getInteger("attest.outage.seed", 1));
+    private static final int FIRST_SEED = Integer.getInteger("attest.outage.seed", 1);
+
+    private final Random random = new Random(FIRST_SEED);
+
+    private void setSeed(long seed) {
+        random.setSeed(FIRST_SEED + seed - 1);
+    }
 
     private ModelApplication createApplication(int workerCount) {
         ModelApplication application = new ModelApplication(random.nextLong(), TASKS_PER_WORKER * workerCount, 1);
@@ -66,8 +73,9 @@ class OutageTest {
 
     /** The last case outlasts the 20 s after which standbys are replaced. */
     @ParameterizedTest
-    @CsvSource({"6, 1, 10000", "6, 6, 10000", "20, 2, 10000", "6, 1, 22000"})
-    void returnsToBalanceWithoutNewCopies(int workerCount, int victimCount, int outageMs) {
+    @CsvSource({"1, 6, 1, 10000", "1, 6, 6, 10000", "76, 6, 6, 10000", "1, 20, 2, 10000", "1, 6, 1, 22000"})
+    void returnsToBalanceWithoutNewCopies(int seed, int workerCount, int victimCount, int outageMs) {
+        setSeed(seed);
         ModelApplication application = startApplication(workerCount);
 
         int uncopiedCount = injectOutage(application, victimCount, outageMs);
@@ -95,7 +103,7 @@ class OutageTest {
     @ParameterizedTest
     @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "3, 100000"})
     void repeatedPartitionsAlwaysFindCaughtUpStandbys(int seed, int idleMs) {
-        random.setSeed(seed);
+        setSeed(seed);
         ModelApplication application = startApplication(6);
         List<ModelWorker> workers = application.listLiveWorkers();
         application.scheduler.runFor(idleMs);
@@ -115,8 +123,10 @@ class OutageTest {
         assertThat(application.restoreCount).as("new copies").isZero();
     }
 
-    @Test
-    void workersThatStopTogetherKeepTheirTasks() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void workersThatStopTogetherKeepTheirTasks(int seed) {
+        setSeed(seed);
         ModelApplication application = startApplication(6);
         List<ModelWorker> workers = application.listLiveWorkers();
         List<List<Integer>> expected =
@@ -132,8 +142,10 @@ class OutageTest {
         assertThat(successors.stream().map(application::listTasks)).isEqualTo(expected);
     }
 
-    @Test
-    void givesSlowWorkerItsShareOfStandbys() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 6, 18, 19, 20, 39})
+    void givesSlowWorkerItsShareOfStandbys(int seed) {
+        setSeed(seed);
         ModelApplication application = createApplication(6);
         application.scheduler.runFor(120_000);
 

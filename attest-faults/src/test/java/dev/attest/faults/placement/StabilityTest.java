@@ -2,9 +2,11 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,5 +156,36 @@ class StabilityTest {
         application.findOrdinaryWorker().kill();
 
         assertThat(application.waitUntilRunning()).isLessThan(1_150);
+    }
+
+    @Test
+    void defersTransfersToWorkerThatIsBehindButNotForEver() {
+        ModelApplication application = ModelApplication.start(1, 8, 1, 1);
+        ModelWorker added = application.startWorker();
+        added.extraInputLag = 5_000;
+        application.waitUntil(() -> application.listTasks(added).size() == 1);
+
+        assertThat(application.waitUntil(() -> application.listTasks(added).size() > 1))
+                .isBetween(30_000L, 35_000L);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void targetSurvivesTheRiseOfTheFeatureLevel(int seed) {
+        ModelApplication application = new ModelApplication(seed, 24, 1, FeatureLevel.LEVEL_1);
+        IntStream.range(0, 6).forEach(index -> application.startWorker());
+        application.scheduler.runFor(20_000);
+        ModelWorker victim = application.findOrdinaryWorker();
+        List<Integer> expected = application.listTasks(victim);
+        victim.kill();
+        application.scheduler.runFor(3_000);
+        assertThat(application.placements)
+                .allMatch(placement -> placement.target().isEmpty());
+
+        application.raiseFeatureLevel(FeatureLevel.LEVEL_2);
+        ModelWorker restarted = application.startSuccessor(victim);
+
+        assertThat(application.waitUntil(() -> application.listTasks(restarted).equals(expected)))
+                .isLessThan(3_000);
     }
 }

@@ -1,0 +1,100 @@
+package dev.attest.faults.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.store.FeatureLevel;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Workers that send heartbeats, but cannot reach the broker of some tasks. */
+class UnreachableBrokerTest {
+    private static final String SEEDS = "dev.attest.faults.placement.FailoverTest#listSeeds";
+    private static final int BROKER_COUNT = 3;
+
+    private static ModelApplication startApplication(int seed, int workerCount, int standbyCount) {
+        ModelApplication application = new ModelApplication(seed, 12, standbyCount, FeatureLevel.LEVEL_2);
+        application.cluster.setLeaders(partition -> partition % BROKER_COUNT);
+        IntStream.range(0, workerCount).forEach(index -> application.startWorker());
+        application.scheduler.runFor(20_000 + application.scheduler.getRandom().nextInt(1_000));
+        application.resetCounters();
+        return application;
+    }
+
+    private static void cutOff(ModelApplication application, ModelWorker worker, int broker) {
+        worker.cutTimesMs.put(broker, application.scheduler.getMonotonicMs());
+    }
+
+    private static boolean canEveryTaskAdvance(ModelApplication application) {
+        return application.isRunning()
+                && IntStream.range(0, application.taskCount)
+                        .noneMatch(partition -> application
+                                .getOwner(partition)
+                                .cutTimesMs
+                                .containsKey(application.getLeader(partition)));
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void movesTasksToStandbysThatReachTheBrokerUntilTheCutEnds(int seed) {
+        ModelApplication application = startApplication(seed, 2 + seed % 4, 1);
+        ModelWorker victim = application.getOwner(seed % BROKER_COUNT);
+        List<Integer> expected = application.listTasks(victim);
+
+        cutOff(application, victim, seed % BROKER_COUNT);
+
+        assertThat(application.waitUntil(() -> canEveryTaskAdvance(application)))
+                .isLessThan(2_000);
+        application.resetCounters();
+        application.scheduler.runFor(300_000);
+        assertThat(application.placementCount).isZero();
+        victim.cutTimesMs.clear();
+        assertThat(application.waitUntil(() -> application.listTasks(victim).equals(expected)))
+                .isLessThan(5_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void buildsCopyOnAnotherWorkerIfThereIsNoStandby(int seed) {
+        ModelApplication application = startApplication(seed, 6, 0);
+
+        cutOff(application, application.getOwner(1), 1);
+
+        assertThat(application.waitUntil(() -> canEveryTaskAdvance(application)))
+                .isLessThan(2_000 + ModelWorker.REBUILD_MS);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void workersThatMissDifferentBrokersExchangeTasksOnce(int seed) {
+        ModelApplication application = startApplication(seed, 2, 1);
+
+        cutOff(application, application.getOwner(0), 0);
+        cutOff(application, application.getOwner(2), 2);
+
+        assertThat(application.waitUntil(() -> canEveryTaskAdvance(application)))
+                .isLessThan(2_000);
+        application.scheduler.runFor(60_000);
+        assertThat(application.ownerChangeCount).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void restartOfBrokerMovesNothingAlthoughWorkersReconnectOneByOne(int seed) {
+        ModelApplication application = startApplication(seed, 6, 1);
+
+        for (int broker = 0; broker < BROKER_COUNT; broker++) {
+            long outageMs = 2_500 + application.scheduler.drawLogUniform(30_000);
+            for (ModelWorker worker : application.listLiveWorkers()) {
+                cutOff(application, worker, broker);
+                application.scheduler.schedule(
+                        outageMs + application.scheduler.getRandom().nextInt(5_000), worker.cutTimesMs::clear);
+            }
+            application.scheduler.runFor(outageMs + 10_000);
+        }
+
+        assertThat(application.placementCount).isZero();
+        assertThat(application.fenceCount).isZero();
+    }
+}

@@ -1,0 +1,113 @@
+package dev.attest.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out which brokers this worker reaches, by asking each for the offsets of a partition that it leads. It runs only
+ * during a stall, and until every broker answers again. Comparing the findings of two workers tells a fault between one
+ * worker and a broker, which a move cures, from a fault of the broker, which no move cures.
+ */
+final class BrokerProbe {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BrokerProbe.class);
+
+    /** The requests per timeout of a witness. Any other worker sends one, because a broker failure stalls them all. */
+    private static final int WITNESS_REQUEST_COUNT = 6;
+
+    private static final class Broker {
+        @Nullable
+        CompletableFuture<?> request;
+
+        long unansweredSinceMs = Long.MAX_VALUE;
+        long answerMs = Long.MIN_VALUE / 2;
+        long unreachableMs = Long.MIN_VALUE / 2;
+    }
+
+    private final MembershipContext context;
+    private final long timeoutMs;
+    private final SortedMap<Integer, Broker> brokers = new TreeMap<>();
+    private Reachability reachability = Reachability.UNKNOWN;
+    private long pollMs;
+    private long requestMs = Long.MIN_VALUE / 2;
+
+    BrokerProbe(MembershipContext context) {
+        this.context = context;
+        timeoutMs = context.timing().probeTimeoutMs();
+    }
+
+    /**
+     * Advances the probes and returns the findings.
+     *
+     * @param isStalled whether a task of this worker is stalled
+     * @param isWitness whether this worker could take another's stalled task; only then does it list reachable brokers
+     */
+    Reachability poll(boolean isStalled, boolean isWitness, long nowMs) {
+        boolean isIdle = !isStalled && !isWitness && reachability.unreachable().isEmpty();
+        // A pause of this process is not the brokers' silence.
+        if (isIdle
+                || (nowMs - pollMs > timeoutMs / 2 && reachability.unreachable().isEmpty())) {
+            brokers.clear();
+        }
+        pollMs = nowMs;
+        if (isIdle) {
+            return Reachability.UNKNOWN;
+        }
+        List<Integer> reachable = new ArrayList<>();
+        List<Integer> unreachable = new ArrayList<>();
+        brokers.forEach((id, broker) -> {
+            if (broker.request != null && broker.request.isDone()) {
+                if (!broker.request.isCompletedExceptionally()) {
+                    broker.unansweredSinceMs = Long.MAX_VALUE;
+                    broker.answerMs = nowMs;
+                }
+                broker.request = null;
+            }
+            // Workers notice the failure and the return of a broker at different times. The two margins keep one worker
+            // from calling it reachable while another calls it unreachable.
+            if (broker.unansweredSinceMs <= nowMs - timeoutMs) {
+                broker.unreachableMs = nowMs;
+                unreachable.add(id);
+            } else if (isWitness
+                    && nowMs - broker.answerMs < timeoutMs / 2
+                    && nowMs - broker.unreachableMs > context.settings().progressTimeoutMs()) {
+                reachable.add(id);
+            }
+        });
+        if (!reachability.unreachable().containsAll(unreachable)) {
+            LOGGER.warn("Brokers {} have not answered this worker for {} ms", unreachable, timeoutMs);
+        }
+        reachability = new Reachability(reachable, unreachable);
+        if (nowMs - requestMs >= timeoutMs / (isWitness ? WITNESS_REQUEST_COUNT : 1)) {
+            sendRequests(nowMs);
+        }
+        return reachability;
+    }
+
+    private void sendRequests(long nowMs) {
+        requestMs = nowMs;
+        SortedMap<Integer, TopicPartition> partitionsByLeader = new TreeMap<>();
+        context.description().get().topics().forEach((name, topic) -> {
+            for (int partition = 0; partition < topic.getPartitionCount(); partition++) {
+                int leader = topic.leaders().get(partition);
+                if (leader >= 0 && !partitionsByLeader.containsKey(leader)) {
+                    partitionsByLeader.put(leader, new TopicPartition(name, partition));
+                }
+            }
+        });
+        brokers.keySet().retainAll(partitionsByLeader.keySet());
+        partitionsByLeader.forEach((id, partition) -> {
+            Broker broker = brokers.computeIfAbsent(id, key -> new Broker());
+            if (broker.request == null) {
+                broker.unansweredSinceMs = Math.min(broker.unansweredSinceMs, nowMs);
+                broker.request = context.scheduling().watch(context.log().getOffsets(partition));
+            }
+        });
+    }
+}

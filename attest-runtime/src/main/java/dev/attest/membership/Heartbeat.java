@@ -1,0 +1,210 @@
+package dev.attest.membership;
+
+import dev.attest.control.WireReader;
+import dev.attest.control.WireWriter;
+import dev.attest.control.WorkerId;
+import dev.attest.runtime.Stall;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.io.TaggedFields.Tag;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record on the heartbeat topic. Its bytes are a format version and the components in declaration order, as {@link
+ * WireWriter} writes them; an optional value is a list of at most one element. Version 2 adds tagged fields.
+ *
+ * @param uptimeMs the sender's monotonic time since its start, which orders its heartbeats
+ * @param stalledMs see {@link WorkerReport#stalledMs}
+ * @param details present when they have changed, when the coordinator asks, and every few seconds
+ */
+public record Heartbeat(
+        WorkerId worker,
+        long uptimeMs,
+        State state,
+        long stalledMs,
+        @Nullable Details details) {
+    /** For each stalled copy: its partition, the cause's code, the detail, the duration and whether it is movable. */
+    private static final Tag STALLS = Tag.createOptional(1);
+
+    /** The two lists of a {@link Reachability}. */
+    private static final Tag REACHABILITY = Tag.createOptional(2);
+
+    /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
+    private static final int MAX_REASONS_LENGTH = 250_000;
+
+    /** Whether the sender accepts tasks. */
+    public enum State {
+        ACTIVE,
+        LEAVING,
+        EXITED
+    }
+
+    /** What changes rarely or is large. */
+    public record Details(
+            String workerName, String zone, int threadCount, List<CopyReport> copies, Reachability reachability) {
+        /** Returns whether {@code next} differs in more than offsets, counters and durations. */
+        boolean hasStateChanged(Details next) {
+            if (copies.size() != next.copies.size() || !reachability.equals(next.reachability)) {
+                return true;
+            }
+            for (int i = 0; i < copies.size(); i++) {
+                CopyReport before = copies.get(i);
+                CopyReport after = next.copies.get(i);
+                if (before.partition() != after.partition()
+                        || before.phase() != after.phase()
+                        || before.isBlocked() != after.isBlocked()
+                        || findStallCause(before) != findStallCause(after)
+                        || !Objects.equals(before.verdict(), after.verdict())) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    public static boolean hasMovableStall(CopyReport copy) {
+        return copy.stall() != null && copy.stall().isMovable();
+    }
+
+    private static Stall.@Nullable Cause findStallCause(CopyReport copy) {
+        return copy.stall() == null ? null : copy.stall().cause();
+    }
+
+    /** Encodes it in the highest version that {@code level} permits. Version 1 omits the tagged fields. */
+    byte[] encode(FeatureLevel level) {
+        WireWriter writer = new WireWriter(level.getNumber());
+        return writer.writeWorker(worker)
+                .writeLong(uptimeMs)
+                .writeEnum(state)
+                .writeLong(stalledMs)
+                .writeList(Stream.ofNullable(details).toList(), value -> writeDetails(writer, value))
+                .toByteArray();
+    }
+
+    private static void writeDetails(WireWriter writer, Details details) {
+        List<CopyReport> stalled =
+                details.copies().stream().filter(copy -> copy.stall() != null).toList();
+        int maxLength = MAX_REASONS_LENGTH / Math.max(1, details.copies().size() + stalled.size());
+        writer.writeString(details.workerName())
+                .writeString(details.zone())
+                .writeLong(details.threadCount())
+                .writeList(details.copies(), copy -> writeCopy(writer, copy, maxLength));
+        if (!stalled.isEmpty()) {
+            writer.writeTagged(STALLS, field -> field.writeList(stalled, copy -> writeStall(field, copy, maxLength)));
+        }
+        Reachability reachability = details.reachability();
+        if (!reachability.equals(Reachability.UNKNOWN)) {
+            writer.writeTagged(
+                    REACHABILITY,
+                    field -> field.writeList(reachability.reachable(), id -> field.writeLong(id))
+                            .writeList(reachability.unreachable(), id -> field.writeLong(id)));
+        }
+    }
+
+    private static void writeStall(WireWriter writer, CopyReport copy, int maxDetailLength) {
+        Stall stall = Objects.requireNonNull(copy.stall());
+        writer.writeLong(copy.partition())
+                .writeLong(stall.cause().getCode())
+                .writeString(truncateText(stall.detail(), maxDetailLength))
+                .writeLong(stall.durationMs())
+                .writeLong(stall.isMovable() ? 1 : 0);
+    }
+
+    private static String truncateText(String text, int maxLength) {
+        return text.substring(0, Math.min(text.length(), maxLength));
+    }
+
+    private static void writeCopy(WireWriter writer, CopyReport copy, int maxReasonLength) {
+        writer.writeLong(copy.partition())
+                .writeEnum(copy.phase())
+                .writeLong(copy.changelogOffset())
+                .writeLong(copy.changelogLag())
+                .writeLong(copy.inputLag())
+                .writeList(
+                        Stream.ofNullable(copy.verdict()).toList(),
+                        verdict -> writer.writeEnum(verdict.kind())
+                                .writeString(truncateText(verdict.reason(), maxReasonLength)))
+                .writeLong(copy.isBlocked() ? 1 : 0)
+                .writeLong(copy.processedCount())
+                .writeLong(copy.diskBytes());
+    }
+
+    /**
+     * Decodes a record value.
+     *
+     * @throws CorruptionException if it is malformed
+     * @throws UnsupportedFormatException if it has a newer format version or an unknown required field
+     */
+    public static Heartbeat decode(byte @Nullable [] value) {
+        WireReader reader =
+                new WireReader("heartbeat", value == null ? new byte[0] : value, FeatureLevel.LATEST.getNumber());
+        WorkerId worker = reader.readWorker();
+        long uptimeMs = reader.readLong();
+        State state = reader.readEnum(State.class);
+        long stalledMs = reader.readLong();
+        List<Details> details = reader.readList(() -> readDetails(reader));
+        reader.checkEnd(STALLS, REACHABILITY);
+        return new Heartbeat(
+                worker, uptimeMs, state, stalledMs, details.isEmpty() ? null : addTaggedFields(reader, details.get(0)));
+    }
+
+    private static Details addTaggedFields(WireReader reader, Details details) {
+        Map<Integer, Stall> stalls = new HashMap<>();
+        reader.readTagged(STALLS, field -> field.readList(() -> Map.entry(field.readCount(), readStall(field))))
+                .orElse(List.of())
+                .forEach(entry -> stalls.put(entry.getKey(), entry.getValue()));
+        List<CopyReport> copies = details.copies().stream()
+                .map(copy -> copy.withStall(stalls.get(copy.partition())))
+                .toList();
+        Reachability reachability = reader.readTagged(
+                        REACHABILITY,
+                        field -> new Reachability(field.readList(field::readCount), field.readList(field::readCount)))
+                .orElse(Reachability.UNKNOWN);
+        return new Details(details.workerName(), details.zone(), details.threadCount(), copies, reachability);
+    }
+
+    private static Stall readStall(WireReader reader) {
+        return new Stall(
+                Stall.Cause.fromCode(reader.readCount()),
+                reader.readString(),
+                reader.readLong(),
+                reader.readLong() != 0);
+    }
+
+    private static Details readDetails(WireReader reader) {
+        Details details = new Details(
+                reader.readString(),
+                reader.readString(),
+                reader.readCount(),
+                reader.readList(() -> readCopy(reader)),
+                Reachability.UNKNOWN);
+        if (details.threadCount() == 0) {
+            throw new CorruptionException("heartbeat has threadCount 0; expected at least 1");
+        }
+        return details;
+    }
+
+    private static CopyReport readCopy(WireReader reader) {
+        return new CopyReport(
+                reader.readCount(),
+                reader.readEnum(PhaseName.class),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readList(() -> new Verdict(reader.readEnum(Verdict.Kind.class), reader.readString())).stream()
+                        .findFirst()
+                        .orElse(null),
+                reader.readLong() != 0,
+                reader.readLong(),
+                reader.readLong());
+    }
+}

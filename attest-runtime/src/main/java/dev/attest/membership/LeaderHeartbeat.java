@@ -1,0 +1,68 @@
+package dev.attest.membership;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.WireReader;
+import dev.attest.control.WireWriter;
+import dev.attest.control.WorkerId;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.io.TaggedFields.Tag;
+import java.util.List;
+
+/**
+ * The payload of a {@link ControlRecord.Beacon}: a format version and the components in declaration order, as {@link WireWriter} writes them.
+ * The term and the request ID are the upper and lower 32 bits of one integer, which a release without terms passes on.
+ *
+ * @param succession the coordinator, which wrote it, and then its backups
+ * @param epochMs the coordinator's wall clock, from which a starting worker estimates its age
+ * @param term grows with each takeover
+ * @param reportRequestId changes when every worker should send its details
+ * @param probedTasks stalled tasks whose standbys should run their {@link BrokerProbe}; a tagged field of version 2
+ */
+public record LeaderHeartbeat(
+        List<WorkerId> succession,
+        int workerCount,
+        long epochMs,
+        int term,
+        int reportRequestId,
+        List<Integer> probedTasks) {
+    private static final Tag PROBED_TASKS = Tag.createOptional(1);
+
+    /** Returns whether this one counts after {@code earlier}, which precedes it in the log. */
+    public boolean supersedes(LeaderHeartbeat earlier) {
+        return term >= earlier.term;
+    }
+
+    ControlRecord.Beacon encode(FeatureLevel level) {
+        WireWriter writer = new WireWriter(level.getNumber());
+        if (!probedTasks.isEmpty()) {
+            writer.writeTagged(
+                    PROBED_TASKS, field -> field.writeList(probedTasks, partition -> field.writeLong(partition)));
+        }
+        return new ControlRecord.Beacon(writer.writeList(succession, writer::writeWorker)
+                .writeLong(workerCount)
+                .writeLong(epochMs)
+                .writeLong(((long) term << Integer.SIZE) | Integer.toUnsignedLong(reportRequestId))
+                .toByteArray());
+    }
+
+    /**
+     * Decodes a payload.
+     *
+     * @throws CorruptionException if it is malformed
+     * @throws UnsupportedFormatException if it has a newer format version or an unknown required field
+     */
+    public static LeaderHeartbeat decode(ControlRecord.Beacon beacon) {
+        WireReader reader = new WireReader("leader heartbeat", beacon.payload(), FeatureLevel.LATEST.getNumber());
+        List<WorkerId> succession = reader.readList(reader::readWorker);
+        int workerCount = reader.readCount();
+        long epochMs = reader.readLong();
+        long counters = reader.readLong();
+        reader.checkEnd(PROBED_TASKS);
+        List<Integer> probedTasks = reader.readTagged(PROBED_TASKS, field -> field.readList(field::readCount))
+                .orElse(List.of());
+        return new LeaderHeartbeat(
+                succession, workerCount, epochMs, (int) (counters >> Integer.SIZE), (int) counters, probedTasks);
+    }
+}

@@ -1,0 +1,243 @@
+package dev.attest.membership;
+
+import dev.attest.control.WorkerId;
+import dev.attest.task.PhaseName;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The {@link Member}s that one observer knows, and the verdicts that need a comparison with the observer or between
+ * members.
+ *
+ * <p>Silence is measured against the observer's own heartbeats. One that was sent at time T and has been read back (an
+ * echo) proves that everything appended before T has been read. A member is dead only when an echo is a whole timeout
+ * younger than its last heartbeat. Time without echoes, because of a broker outage or the observer's own pause, does not
+ * count.
+ */
+public final class Membership {
+    /** A stall that several members share is no broker failure once it has lasted this many progress timeouts. */
+    private static final int SHARED_STALL_FACTOR = 3;
+
+    private final MembershipContext context;
+    private final long selfStartMs;
+    private final long intervalMs;
+    private final long timeoutMs;
+    private final Map<WorkerId, Member> members = new LinkedHashMap<>();
+    private boolean hasEcho;
+    private long firstEchoMs;
+    private long echoSentMs;
+    private long echoReadMs;
+    private long nextDeadlineMs = Long.MAX_VALUE;
+    private long lastJoinMs = Long.MIN_VALUE / 2;
+    private long lastOutageMs = Long.MIN_VALUE / 2;
+    private long commonStallMs = Long.MIN_VALUE / 2;
+    private long firstStartEndMs = Long.MIN_VALUE;
+    private long changeCount;
+
+    /** No timeout that starts after an outage ends before this time. */
+    private long reconnectDeadlineMs = Long.MIN_VALUE;
+
+    public Membership(MembershipContext context, long selfStartMs) {
+        this.context = context;
+        this.selfStartMs = selfStartMs;
+        echoReadMs = context.clock().getMonotonicMs();
+        intervalMs = context.settings().heartbeatIntervalMs();
+        timeoutMs = context.settings().failureTimeoutMs();
+    }
+
+    public Collection<Member> getMembers() {
+        return members.values();
+    }
+
+    /** Returns the members that have sent a heartbeat and are not dead. */
+    public List<Member> listLiveMembers() {
+        return members.values().stream()
+                .filter(member -> !member.isDead() && member.hasHeartbeat())
+                .toList();
+    }
+
+    /** Returns the member that a control record names, and starts its timeout if it is unknown. */
+    public Member expectMember(WorkerId id, long nowMs) {
+        Member member = members.get(id);
+        if (member == null) {
+            member = new Member(id, context);
+            restartTimeout(member, nowMs);
+            members.put(id, member);
+            changeCount++;
+            for (Member other : members.values()) {
+                detectRestart(member, other, nowMs);
+            }
+        }
+        return member;
+    }
+
+    /** Declares {@code member} dead on any evidence. Its next heartbeat revives it. */
+    public void markDead(Member member, String reason, long nowMs) {
+        changeCount += member.markDead(reason, nowMs) ? 1 : 0;
+    }
+
+    public void onHeartbeat(Heartbeat heartbeat, long nowMs) {
+        Member member = members.computeIfAbsent(heartbeat.worker(), id -> new Member(id, context));
+        if (!member.accepts(heartbeat)) {
+            return;
+        }
+        boolean isNew = !member.hasHeartbeat();
+        boolean wasDead = member.isDead();
+        changeCount += member.onHeartbeat(heartbeat, () -> computeMedianPoints(nowMs), nowMs) || isNew ? 1 : 0;
+        restartTimeout(member, nowMs);
+        if (isNew && !member.isDead()) {
+            lastJoinMs = Math.max(lastJoinMs, member.getStartMs());
+            members.values().forEach(other -> detectRestart(other, member, nowMs));
+        } else if (wasDead && !member.isDead()) {
+            lastJoinMs = nowMs;
+        }
+        if (member.getId().equals(context.worker())) {
+            onEcho(selfStartMs + heartbeat.uptimeMs(), nowMs);
+        }
+    }
+
+    /** Without this baseline, an unreliable network would leave all tasks on the few workers that it has spared. */
+    private double computeMedianPoints(long nowMs) {
+        double[] points = listLiveMembers().stream()
+                .mapToDouble(member -> member.getPoints(nowMs))
+                .sorted()
+                .toArray();
+        return points.length == 0 ? 0 : points[(points.length - 1) / 2];
+    }
+
+    private void restartTimeout(Member member, long nowMs) {
+        member.deadlineMs = Math.max(nowMs + timeoutMs, reconnectDeadlineMs);
+        member.hasAllowance = false;
+    }
+
+    /** If the two run on clones of one directory, the next heartbeat of {@code older} revives it for good. */
+    private void detectRestart(Member older, Member newer, long nowMs) {
+        if (older.getId().directoryId().equals(newer.getId().directoryId())
+                && !older.getId().equals(context.worker())
+                && newer.hasHeartbeat()
+                && nowMs - newer.getStartMs() < context.timing().startupMs()
+                && (!older.hasHeartbeat() || older.getStartMs() < newer.getStartMs())) {
+            markDead(older, "process " + newer.getId() + " has its directory", nowMs);
+        }
+    }
+
+    private void onEcho(long sentMs, long nowMs) {
+        long outageMs = nowMs - echoReadMs - 2 * intervalMs;
+        if (outageMs > 0) {
+            discountOutage(outageMs, nowMs);
+        }
+        if (!hasEcho) {
+            firstEchoMs = nowMs;
+            members.values().forEach(member -> restartTimeout(member, nowMs));
+        }
+        hasEcho = true;
+        echoSentMs = sentMs;
+        echoReadMs = nowMs;
+        nextDeadlineMs = Long.MAX_VALUE;
+        long allowanceMs = isFirstStart(nowMs) ? context.timing().allowanceMs() : 0;
+        for (Member member : members.values()) {
+            long extensionMs = member.hasHeartbeat() ? allowanceMs : 0;
+            if (member.deadlineMs + extensionMs <= sentMs) {
+                markDead(member, "no heartbeat for " + (timeoutMs + extensionMs) + " ms", nowMs);
+            } else if (!member.isDead()) {
+                nextDeadlineMs = Math.min(nextDeadlineMs, member.deadlineMs + extensionMs);
+            }
+        }
+        members.values()
+                .removeIf(member -> member.getState() instanceof MemberState.Dead dead
+                        && nowMs - dead.sinceMs() > 2 * context.timing().scoreHalfLifeMs());
+    }
+
+    /** The allowance is given once per silence, so that a log which is always slow still detects failures. */
+    private void discountOutage(long outageMs, long nowMs) {
+        long allowanceMs = Math.min(outageMs, context.timing().allowanceMs());
+        reconnectDeadlineMs = Math.max(reconnectDeadlineMs, nowMs + timeoutMs + allowanceMs);
+        lastOutageMs = hasEcho && outageMs > context.timing().leaderIntervalMs() ? nowMs : lastOutageMs;
+        for (Member member : members.values()) {
+            long deadlineMs = Math.min(member.deadlineMs + outageMs, Math.max(member.deadlineMs, nowMs + timeoutMs));
+            member.deadlineMs = deadlineMs + (member.hasAllowance ? 0 : allowanceMs);
+            member.hasAllowance = true;
+        }
+    }
+
+    /**
+     * Until all tasks of a new application run, workers that share cores all load their classes and read the whole
+     * placement, and a false verdict delays the start more than a late true one.
+     */
+    private boolean isFirstStart(long nowMs) {
+        if (context.control().getTask(0).placement() == null) {
+            firstStartEndMs = nowMs + context.timing().firstStartMs();
+        } else if (nowMs < firstStartEndMs && countRunningCopies() >= context.taskCount()) {
+            firstStartEndMs = nowMs;
+        }
+        return nowMs < firstStartEndMs;
+    }
+
+    private long countRunningCopies() {
+        return members.values().stream()
+                .flatMap(member -> member.getCopies().values().stream())
+                .filter(copy -> copy.phase() == PhaseName.RUNNING)
+                .count();
+    }
+
+    /**
+     * Marks the members that make no progress as stalled. Members that stall together point to a broker, and moving
+     * their tasks would not help. At most half are marked, which also bounds the damage of a record that makes every
+     * processor hang.
+     *
+     * @param brokerFailureMs when a broker failure was last known
+     */
+    public void detectStalls(long brokerFailureMs, long nowMs) {
+        long progressMs = context.settings().progressTimeoutMs();
+        List<Member> liveMembers = listLiveMembers();
+        List<Member> slowMembers = liveMembers.stream().filter(Member::isSlow).toList();
+        commonStallMs = slowMembers.size() > liveMembers.size() / 2 ? nowMs : commonStallMs;
+        // Members leave a common stall one by one. An outage before the first echo is unknown, but its stalls are
+        // reported.
+        if (nowMs - commonStallMs <= progressMs / 2
+                || nowMs - Math.max(brokerFailureMs, lastOutageMs) < progressMs
+                || getObservedMs() < progressMs) {
+            return;
+        }
+        for (Member member : slowMembers) {
+            boolean isShared = slowMembers.stream()
+                    .anyMatch(other -> !other.equals(member)
+                            && Math.abs(other.getStalledMs() - member.getStalledMs()) < progressMs / 2);
+            if (member.getStalledMs() >= (isShared ? SHARED_STALL_FACTOR : 1) * progressMs
+                    && member.markStalled(nowMs)) {
+                changeCount++;
+            }
+        }
+    }
+
+    /** Returns whether this worker has read the heartbeat topic up to a recent time. */
+    public boolean isCurrent(long nowMs) {
+        return hasEcho && (nowMs - echoSentMs < timeoutMs || nowMs - echoReadMs < intervalMs);
+    }
+
+    /** Returns for how long the heartbeat topic has been read. */
+    public long getObservedMs() {
+        return hasEcho ? echoReadMs - firstEchoMs : 0;
+    }
+
+    /** Returns the earliest time at which an own heartbeat can prove a member dead. */
+    public long getNextDeadlineMs() {
+        return nextDeadlineMs;
+    }
+
+    public long getLastJoinMs() {
+        return lastJoinMs;
+    }
+
+    /** Returns when this worker's heartbeats last returned after a long interruption. */
+    long getLastOutageMs() {
+        return lastOutageMs;
+    }
+
+    /** Returns a number that grows whenever a member or one of its copies changes state. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+}

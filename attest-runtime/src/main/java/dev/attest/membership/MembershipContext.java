@@ -1,0 +1,43 @@
+package dev.attest.membership;
+
+import dev.attest.control.ControlView;
+import dev.attest.control.WorkerId;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.Topics;
+import dev.attest.protocol.OwnershipContext;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.WorkerSettings;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What membership and placement may use. They run on the worker's control thread, after the control view has caught up.
+ *
+ * @param description the latest description of the topics, for the partition leaders
+ * @param scheduling the control thread's; every control record also causes a step
+ */
+public record MembershipContext(
+        OwnershipContext ownership,
+        WorkerSettings settings,
+        Topics topics,
+        int taskCount,
+        Log log,
+        Supplier<WorkerReport> report,
+        Supplier<LogDescription> description,
+        Clock clock,
+        RandomGenerator random,
+        Scheduling scheduling) {
+    public MembershipSettings timing() {
+        return MembershipSettings.DEFAULT;
+    }
+
+    public WorkerId worker() {
+        return ownership.worker();
+    }
+
+    public ControlView control() {
+        return ownership.control();
+    }
+}

@@ -1,0 +1,214 @@
+package dev.attest.placement;
+
+import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.TaskControl;
+import dev.attest.membership.Heartbeat;
+import dev.attest.placement.Snapshot.Startup;
+import dev.attest.placement.WorkerView.Status;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a task whose owner cannot keep it to the copy that can run it soonest, whatever the target says. */
+final class OwnerSelector {
+    private final Snapshot snapshot;
+    private final ReconcilerSettings settings;
+    private final Map<WorkerView, Double> loads = new HashMap<>();
+
+    OwnerSelector(Snapshot snapshot, ReconcilerSettings settings, List<Assignment> assignments) {
+        this.settings = settings;
+        this.snapshot = snapshot;
+        assignments.forEach(assignment -> addLoad(assignment, assignment.owner));
+    }
+
+    private void addLoad(Assignment assignment, @Nullable WorkerView worker) {
+        if (worker != null) {
+            loads.merge(worker, assignment.task.weight(), Double::sum);
+        }
+    }
+
+    private void setOwner(Assignment assignment, @Nullable WorkerView next) {
+        assignment.setOwner(next, snapshot);
+        addLoad(assignment, next);
+    }
+
+    void selectOwner(Assignment assignment) {
+        adoptClaim(assignment);
+        TaskView task = assignment.task;
+        WorkerView owner = assignment.owner;
+        if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
+            failOver(assignment);
+        } else if (owner.status() == Status.LEAVING) {
+            if (!handOver(assignment, owner, worker -> true) && !snapshot.hasPendingWorker()) {
+                releaseTask(assignment);
+            }
+        } else if (owner.missesBroker() && owner.reports(task, Heartbeat::hasMovableStall)) {
+            handOver(assignment, owner, worker -> canAdvanceInstead(task, owner, worker));
+        } else if (assignment.isOwnerRestoring()) {
+            raceOwner(assignment, owner);
+        }
+    }
+
+    /** A worker that claims a task under the current placement, which names another, has taken it over by itself. */
+    private void adoptClaim(Assignment assignment) {
+        TaskControl control = assignment.task.control();
+        if (control.placement() != null && !control.claims().isEmpty()) {
+            Claim claim = control.claims().get(control.claims().size() - 1).value();
+            if (claim.placementOffset() == control.placement().offset()
+                    && !control.isOwner(claim.worker())
+                    && snapshot.getWorker(claim.worker()).canRun(assignment.task)) {
+                setOwner(assignment, snapshot.getWorker(claim.worker()));
+            }
+        }
+    }
+
+    /** The new owner misses no broker of the task, or none at all, so the task never moves back for this reason. */
+    private static boolean canAdvanceInstead(TaskView task, WorkerView owner, WorkerView worker) {
+        List<Integer> missed = owner.reachability().unreachable();
+        List<Integer> reached = worker.reachability().reachable();
+        Set<Integer> needed = task.brokers().leaders();
+        return Collections.disjoint(missed, needed)
+                ? !worker.missesBroker() && reached.containsAll(missed)
+                : reached.containsAll(needed);
+    }
+
+    private void failOver(Assignment assignment) {
+        TaskView task = assignment.task;
+        WorkerView owner = assignment.owner;
+        WorkerView previous = owner != null || assignment.standbys.isEmpty() ? owner : assignment.standbys.get(0);
+        if (previous != null && previous.status() == Status.PENDING) {
+            return;
+        }
+        WorkerView restarted = previous == null ? null : snapshot.resolveRestart(previous);
+        WorkerView best = snapshot.startup == Startup.COMPLETE
+                ? findBestCopy(assignment, restarted, worker -> true)
+                : findBestCopy(assignment, restarted, worker -> worker.equals(restarted) && worker.hasCopy(task));
+        if (best == null && snapshot.startup == Startup.AWAITING_DISKS) {
+            best = findBestCopy(
+                    assignment, restarted, worker -> assignment.standbys.contains(worker) && worker.hasCopy(task));
+        }
+        if (best == null && snapshot.isComplete) {
+            best = selectBuilder(assignment, worker -> worker.canRun(task));
+            if (best == null && (owner == null || owner.hasFailed())) {
+                // Every copy is blocked. An owner retries, and its disk may have recovered.
+                best = selectBuilder(assignment, WorkerView::acceptsTasks);
+            }
+        }
+        if (best != null) {
+            setOwner(assignment, best);
+        } else if (owner != null && owner.status() == Status.LEAVING) {
+            releaseTask(assignment);
+        }
+    }
+
+    /**
+     * Moves the task to a worker that meets {@code condition}. The owner keeps it until that worker's copy is as good as
+     * its own.
+     *
+     * @return false if there is no such worker
+     */
+    private boolean handOver(Assignment assignment, WorkerView owner, Predicate<WorkerView> condition) {
+        TaskView task = assignment.task;
+        WorkerView best = findBestCopy(assignment, null, condition);
+        best = best != null ? best : selectBuilder(assignment, condition.and(worker -> worker.canRun(task)));
+        if (best == null) {
+            return false;
+        }
+        if (best.isCaughtUp(task)
+                || owner.hasPhase(task, PhaseName.HALTED)
+                || (!owner.hasCopy(task) && best.getOffset(task) >= owner.getOffset(task))) {
+            setOwner(assignment, best);
+        } else {
+            assignment.prepareNextOwner(best);
+            addLoad(assignment, best);
+        }
+        return true;
+    }
+
+    /** A worker cannot exit while it is an owner. The first standby gets the task at the next start. */
+    private void releaseTask(Assignment assignment) {
+        if (!assignment.target.isEmpty()
+                && assignment.standbys.contains(assignment.target.get(0))
+                && !assignment.target.get(0).isRebuilding(assignment.task)) {
+            setOwner(assignment, assignment.target.get(0));
+        }
+        setOwner(assignment, null);
+    }
+
+    /**
+     * Opens the best other copy beside a restoring owner, and switches to it if it is well ahead. A disk that returns
+     * during a rebuild does not have to catch up first, because it replays faster as the owner.
+     */
+    private void raceOwner(Assignment assignment, WorkerView owner) {
+        TaskView task = assignment.task;
+        WorkerView best = findBestCopy(assignment, null, worker -> !worker.missesBroker());
+        if (best == null) {
+            return;
+        }
+        long lead = best.getOffset(task) - owner.getOffset(task);
+        boolean isAhead = lead > Math.min(CopyReport.MAX_CAUGHT_UP_LAG, best.getOffset(task) / 2 + 2);
+        boolean isSooner = best.isCaughtUp(task)
+                ? owner.isRebuilding(task) || task.unchangedMs() >= settings.acquisitionTimeoutMs()
+                : owner.isRebuilding(task)
+                        && !best.reports(task, CopyReport::isRebuilding)
+                        && owner.reports(task, copy -> copy.changelogLag() >= 0 && lead > copy.changelogLag() / 2);
+        if (isAhead && isSooner) {
+            setOwner(assignment, best);
+        } else if (lead > 0 || best.getOffset(task) == 0) {
+            assignment.prepareNextOwner(best);
+        }
+    }
+
+    /** Returns the worker whose copy needs the least restoring. {@code restarted} has the previous owner's directory. */
+    private @Nullable WorkerView findBestCopy(
+            Assignment assignment, @Nullable WorkerView restarted, Predicate<WorkerView> condition) {
+        TaskView task = assignment.task;
+        return snapshot.getHolders(task).stream()
+                .filter(worker -> !worker.equals(assignment.owner) && worker.canRun(task) && condition.test(worker))
+                .filter(worker -> worker.getOffset(task) >= 0 || assignment.standbys.contains(worker))
+                .min(Comparator.<WorkerView>comparingInt(worker -> rankCopy(assignment, worker, restarted))
+                        .thenComparing(WorkerView::missesBroker)
+                        .thenComparingLong(worker -> worker.isCaughtUp(task) ? 0 : -worker.getOffset(task))
+                        .thenComparing(worker -> assignment.target.indexOf(worker) != 0)
+                        .thenComparingDouble(worker -> getUtilization(worker, task)))
+                .orElse(null);
+    }
+
+    /** A closed copy's offset is that of its last checkpoint, or unknown, so its last role says more. */
+    private static int rankCopy(Assignment assignment, WorkerView worker, @Nullable WorkerView restarted) {
+        if (worker.isCaughtUp(assignment.task)) {
+            return 0;
+        }
+        if (worker.getOffset(assignment.task) < 0) {
+            return 4;
+        }
+        if (worker.equals(restarted)) {
+            return 1;
+        }
+        return assignment.standbys.contains(worker) && worker.hasPhase(assignment.task, PhaseName.CLOSED) ? 2 : 3;
+    }
+
+    /** Returns the worker that should build a copy because none has one. */
+    private @Nullable WorkerView selectBuilder(Assignment assignment, Predicate<WorkerView> condition) {
+        return Stream.concat(assignment.standbys.stream(), assignment.target.stream())
+                .filter(condition)
+                .findFirst()
+                .or(() -> snapshot.candidates.stream()
+                        .filter(condition)
+                        .min(Comparator.<WorkerView, Boolean>comparing(worker -> !worker.isAvailable())
+                                .thenComparingDouble(worker -> getUtilization(worker, assignment.task))))
+                .orElse(null);
+    }
+
+    private double getUtilization(WorkerView worker, TaskView added) {
+        return (loads.getOrDefault(worker, 0.0) + added.weight()) / worker.threadCount();
+    }
+}

@@ -1,0 +1,154 @@
+package dev.attest.placement;
+
+import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.Logged;
+import dev.attest.control.TaskControl;
+import dev.attest.control.WorkerId;
+import dev.attest.membership.Heartbeat;
+import dev.attest.membership.Member;
+import dev.attest.membership.MemberState;
+import dev.attest.membership.Membership;
+import dev.attest.membership.MembershipContext;
+import dev.attest.placement.Snapshot.Startup;
+import dev.attest.placement.WorkerView.Status;
+import dev.attest.task.CopyReport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Joins members, control records, loads and leaders into a {@link Snapshot}, and decides who is still awaited. */
+final class SnapshotBuilder {
+    private record Ownership(@Nullable WorkerId owner, List<Logged<Claim>> claims) {}
+
+    private final MembershipContext context;
+    private final Membership membership;
+    private final WaitSettings settings;
+    private final @Nullable Ownership[] ownerships;
+    private final long[] changeTimesMs;
+
+    SnapshotBuilder(MembershipContext context, Membership membership, WaitSettings settings) {
+        this.context = context;
+        this.membership = membership;
+        this.settings = settings;
+        ownerships = new Ownership[context.taskCount()];
+        changeTimesMs = new long[context.taskCount()];
+    }
+
+    /** Returns a snapshot of the first {@code taskCount} tasks. */
+    Snapshot build(int taskCount, PlacementWriter writer, LoadTracker loads, LeaderTracker leaders, long nowMs) {
+        Set<Member> named = new LinkedHashSet<>();
+        Consumer<WorkerId> addNamed = id -> named.add(membership.expectMember(id, nowMs));
+        List<TaskView> tasks = new ArrayList<>();
+        for (int partition = 0; partition < taskCount; partition++) {
+            TaskControl control = writer.getTask(partition);
+            Placement placement =
+                    control.placement() == null ? null : control.placement().value();
+            if (placement != null) {
+                TaskView.listWorkers(placement.owner(), placement.standbys()).forEach(addNamed);
+                placement.target().forEach(addNamed);
+            }
+            control.claims().forEach(claim -> addNamed.accept(claim.value().worker()));
+            Ownership ownership = new Ownership(placement == null ? null : placement.owner(), control.claims());
+            if (!ownership.equals(ownerships[partition])) {
+                ownerships[partition] = ownership;
+                changeTimesMs[partition] = nowMs;
+            }
+            tasks.add(new TaskView(
+                    partition,
+                    control,
+                    nowMs - changeTimesMs[partition],
+                    loads.getWeight(partition),
+                    leaders.getBrokers(partition)));
+        }
+        List<Member> live = membership.listLiveMembers();
+        List<WorkerView> workers = membership.getMembers().stream()
+                .filter(member -> !member.isDead() || named.contains(member))
+                .map(member -> createView(member, tasks, live.size(), nowMs))
+                .toList();
+        return new Snapshot(workers, tasks, context.settings().standbyCount(), detectStartup(named, live, nowMs));
+    }
+
+    private WorkerView createView(Member member, List<TaskView> tasks, int liveCount, long nowMs) {
+        Heartbeat.Details details = member.getDetails();
+        if (member.getState() instanceof MemberState.Failed failed) {
+            if (member.hasExited()
+                    && nowMs - failed.sinceMs() < context.settings().heartbeatIntervalMs()
+                    && tasks.stream().noneMatch(task -> task.control().isOwner(member.getId()))) {
+                // Its exit can be read before its last tombstones, which are on another topic.
+                return WorkerView.createWithoutCopies(member.getId(), Status.LEAVING, member.getZone());
+            }
+            boolean isAwaited = nowMs - failed.sinceMs() < computeReplacementMs(member, liveCount);
+            return WorkerView.createWithoutCopies(
+                    member.getId(), isAwaited ? Status.ABSENT : Status.GONE, member.getZone());
+        }
+        if (member.getState() instanceof MemberState.Leaving leaving
+                && nowMs - leaving.sinceMs() >= computeReplacementMs(member, liveCount)
+                && tasks.stream()
+                        .noneMatch(task -> task.control().isOwner(member.getId()) || task.hasClaim(member.getId()))) {
+            return WorkerView.createWithoutCopies(member.getId(), Status.GONE, member.getZone());
+        }
+        if (details == null) {
+            return WorkerView.createWithoutCopies(member.getId(), Status.PENDING, "");
+        }
+        Status status = member.getState() instanceof MemberState.Leaving
+                ? Status.LEAVING
+                : member.isQuarantined(nowMs) ? Status.QUARANTINED : Status.AVAILABLE;
+        long laggingMs = member.getLaggingMs(nowMs);
+        return new WorkerView(
+                member.getId(),
+                status,
+                details.zone(),
+                details.threadCount(),
+                member.getCopies(),
+                member.listBlockedPartitions(nowMs),
+                details.reachability(),
+                laggingMs >= 0 && laggingMs < settings.maxCatchUpMs());
+    }
+
+    /**
+     * Returns the time in which the live workers would replace the copies of {@code member}. Waiting that long for its disk
+     * at most doubles the time without a standby, and saves the transfer if it returns.
+     */
+    private long computeReplacementMs(Member member, int liveCount) {
+        LongSummaryStatistics bytes = member.getCopies().values().stream()
+                .mapToLong(CopyReport::diskBytes)
+                .summaryStatistics();
+        long builderCount = Math.max(1, Math.min(liveCount, bytes.getCount()));
+        return Math.max(settings.minAbsenceMs(), bytes.getSum() / builderCount / settings.restoreBytesPerMs());
+    }
+
+    /** Decides whether placing a task now would move or rebuild it needlessly. Control records name {@code named}. */
+    private Startup detectStartup(Set<Member> named, List<Member> live, long nowMs) {
+        long gapMs = nowMs - membership.getLastJoinMs();
+        if (membership.getObservedMs() >= settings.maxStartupMs() || gapMs >= settings.maxJoinGapMs()) {
+            return Startup.COMPLETE;
+        }
+        if (named.isEmpty()) {
+            int threadCount = Math.max(1, live.size()) * context.settings().threadCount();
+            int tasksPerThread = Math.max(1, context.taskCount() / threadCount);
+            // With few tasks per thread, further workers would take few of them.
+            int gapCount = Math.min(
+                    tasksPerThread,
+                    1 + live.size() / settings.workersPerGap() + tasksPerThread / settings.tasksPerGap());
+            return gapMs < gapCount * settings.joinGapMs() ? Startup.AWAITING_DISKS : Startup.COMPLETE;
+        }
+        if (named.stream().allMatch(Member::hasHeartbeat)) {
+            return Startup.COMPLETE;
+        }
+        Set<UUID> directories = new HashSet<>();
+        named.forEach(member -> directories.add(member.getId().directoryId()));
+        // One worker that restarts in a running cluster must not delay the failover of another.
+        if (gapMs < settings.joinGapMs()
+                && live.stream().allMatch(member -> nowMs - member.getStartMs() < settings.maxStartupMs() / 4)) {
+            return Startup.AWAITING_OWNERS;
+        }
+        return directories.size() > live.size() ? Startup.AWAITING_DISKS : Startup.COMPLETE;
+    }
+}

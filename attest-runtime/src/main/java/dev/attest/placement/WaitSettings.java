@@ -1,0 +1,25 @@
+package dev.attest.placement;
+
+/**
+ * How long the coordinator waits for workers. None of these depends on the failure timeout.
+ *
+ * @param joinGapMs the time without a join after which a series of starts seems to have ended
+ * @param maxJoinGapMs the time without a join after which it has ended even though disks are missing
+ * @param maxStartupMs the longest wait for further workers in all
+ * @param workersPerGap at a first start, one more {@code joinGapMs} for this many workers, whose starts have longer gaps
+ * @param tasksPerGap and one more for this many tasks per thread, which suggest that most workers are still missing
+ * @param minAbsenceMs the shortest wait for a failed worker's disk, which covers a restart
+ * @param restoreBytesPerMs the assumed speed at which one worker builds copies
+ * @param maxCatchUpMs the longest time for which a worker's input lag defers transfers to it
+ */
+record WaitSettings(
+        long joinGapMs,
+        long maxJoinGapMs,
+        long maxStartupMs,
+        int workersPerGap,
+        int tasksPerGap,
+        long minAbsenceMs,
+        long restoreBytesPerMs,
+        long maxCatchUpMs) {
+    static final WaitSettings DEFAULT = new WaitSettings(1_000, 5_000, 60_000, 8, 64, 20_000, 64 << 10, 30_000);
+}

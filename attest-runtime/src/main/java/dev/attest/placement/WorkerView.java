@@ -1,0 +1,112 @@
+package dev.attest.placement;
+
+import dev.attest.control.WorkerId;
+import dev.attest.membership.Reachability;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * One worker process in a {@link Snapshot}. Views are equal if their IDs are.
+ *
+ * @param copies its copies by partition; empty if it has failed
+ * @param blockedPartitions the tasks whose copies on it are quarantined
+ * @param isCatchingUp whether it has recently fallen behind with its input
+ */
+record WorkerView(
+        WorkerId id,
+        Status status,
+        String zone,
+        int threadCount,
+        Map<Integer, CopyReport> copies,
+        Set<Integer> blockedPartitions,
+        Reachability reachability,
+        boolean isCatchingUp) {
+    /** What its {@link MemberState} and its failure score mean for placement. */
+    enum Status {
+        /** Has neither reported its copies nor timed out. Its tasks stay where they are. */
+        PENDING,
+        AVAILABLE,
+        /** Takes over from failed workers, but gets no optional task or copy. */
+        QUARANTINED,
+        LEAVING,
+        /** Has failed, but its copies are not replaced yet. */
+        ABSENT,
+        /** Has failed, and is no longer awaited. */
+        GONE
+    }
+
+    static WorkerView createWithoutCopies(WorkerId id, Status status, String zone) {
+        return new WorkerView(id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false);
+    }
+
+    boolean isAvailable() {
+        return status == Status.AVAILABLE;
+    }
+
+    boolean acceptsTasks() {
+        return status == Status.AVAILABLE || status == Status.QUARANTINED;
+    }
+
+    boolean hasFailed() {
+        return status == Status.ABSENT || status == Status.GONE;
+    }
+
+    boolean missesBroker() {
+        return !reachability.unreachable().isEmpty();
+    }
+
+    boolean isBlocked(TaskView task) {
+        return !blockedPartitions.isEmpty() && blockedPartitions.contains(task.partition());
+    }
+
+    boolean canRun(TaskView task) {
+        return acceptsTasks() && !isBlocked(task);
+    }
+
+    /** Returns whether it reports a copy of {@code task} that meets {@code condition}. */
+    boolean reports(TaskView task, Predicate<CopyReport> condition) {
+        CopyReport copy = copies.get(task.partition());
+        return copy != null && condition.test(copy);
+    }
+
+    boolean hasPhase(TaskView task, PhaseName phase) {
+        CopyReport copy = copies.get(task.partition());
+        return copy != null && copy.phase() == phase;
+    }
+
+    /** Returns the changelog offset of its copy: -1 without usable state, and 0 until the files have been opened. */
+    long getOffset(TaskView task) {
+        CopyReport copy = copies.get(task.partition());
+        return copy == null ? -1 : copy.changelogOffset();
+    }
+
+    boolean isRebuilding(TaskView task) {
+        return reports(task, CopyReport::isRebuilding)
+                && (hasPhase(task, PhaseName.RESTORING) || hasPhase(task, PhaseName.ACQUIRING));
+    }
+
+    /** Returns whether it can hold {@code task} without a transfer of state. */
+    boolean hasCopy(TaskView task) {
+        return getOffset(task) >= 0 && !isRebuilding(task);
+    }
+
+    boolean isCaughtUp(TaskView task) {
+        // A worker that was cut off reports these phases until it learns of the fence.
+        return (hasPhase(task, PhaseName.RUNNING) || hasPhase(task, PhaseName.SUSPENDED))
+                ? task.hasClaim(id)
+                : reports(task, CopyReport::isCaughtUpStandby);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof WorkerView view && id.equals(view.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+}

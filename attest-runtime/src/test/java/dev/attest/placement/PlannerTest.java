@@ -1,0 +1,426 @@
+package dev.attest.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.WorkerId;
+import dev.attest.placement.ModelCluster.Worker;
+import dev.attest.placement.TargetPlanner.Scope;
+import dev.attest.placement.WorkerView.Status;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static ModelCluster startCluster(int taskCount, int workerCount, int brokerCount, int standbyCount) {
+        ModelCluster cluster = new ModelCluster(1, taskCount, brokerCount, standbyCount);
+        cluster.addWorkers(workerCount);
+        cluster.converge();
+        return cluster;
+    }
+
+    private static List<WorkerId> listOwners(ModelCluster cluster, List<Integer> partitions) {
+        return partitions.stream()
+                .map(partition -> cluster.placements[partition].owner())
+                .toList();
+    }
+
+    @Test
+    void placesEachTaskOnceAtFirstStart() {
+        ModelCluster cluster = startCluster(2048, 160, 12, 1);
+
+        assertThat(cluster.ownerChangeCount).isEqualTo(2048);
+        assertThat(cluster.restoreCount)
+                .as("under 1 in 100 standbys is relocated")
+                .isBetween(2 * 2048, 2 * 2048 + 20);
+        for (Worker worker : cluster.listAvailable()) {
+            assertThat(cluster.listTasks(worker)).hasSizeBetween(12, 13);
+            assertThat(cluster.countLeaders(worker)).isLessThanOrEqualTo(2);
+            assertThat(cluster.listTasks(worker).stream()
+                            .collect(Collectors.groupingBy(
+                                    partition -> cluster.placements[partition].standbys(), Collectors.counting()))
+                            .values())
+                    .as("the tasks that each standby would inherit")
+                    .hasSizeGreaterThanOrEqualTo(11)
+                    .allMatch(count -> count <= 2);
+        }
+    }
+
+    @Test
+    void spreadsTasksOfDeadWorkerOverWarmStandbys() {
+        ModelCluster cluster = startCluster(2048, 160, 12, 1);
+        Worker victim = cluster.listAvailable().get(7);
+        List<Integer> partitions = cluster.listTasks(victim);
+        victim.status = Status.ABSENT;
+
+        assertThat(cluster.applyPlan()).hasSameSizeAs(partitions);
+
+        assertThat(listOwners(cluster, partitions)).doesNotHaveDuplicates().doesNotContain(victim.id);
+        assertThat(cluster.listAvailable()).allMatch(worker -> cluster.countLeaders(worker) <= 2);
+        cluster.converge();
+        assertThat(cluster.restoreCount)
+                .as("copies made for a worker that may return")
+                .isZero();
+    }
+
+    @Test
+    void keepsBothCopiesOfFewTasksOnWorkersThatJoinedTogether() {
+        ModelCluster cluster = startCluster(2048, 160, 64, 1);
+        List<WorkerId> joinOrder = List.copyOf(cluster.workers.keySet());
+
+        assertThat(Arrays.stream(cluster.placements)
+                        .filter(placement -> joinOrder.indexOf(placement.owner()) / 8
+                                == joinOrder.indexOf(placement.standbys().get(0)) / 8)
+                        .count())
+                .as("8 workers per machine; a random standby gives 90")
+                .isLessThan(180);
+    }
+
+    @Test
+    void returnsTasksToRestartedWorkerWithoutCopyingState() {
+        ModelCluster cluster = startCluster(64, 8, 3, 1);
+        Worker victim = cluster.listAvailable().get(0);
+        victim.status = Status.ABSENT;
+        cluster.converge();
+
+        Worker restarted = cluster.restartWorker(victim);
+        cluster.converge();
+
+        assertThat(cluster.restoreCount).isZero();
+        assertThat(cluster.listTasks(restarted)).hasSize(8);
+    }
+
+    @Test
+    void givesTasksBackToTheirDisksAfterRestartOfAllWorkers() {
+        ModelCluster cluster = startCluster(64, 8, 3, 1);
+        List<List<Integer>> expected =
+                cluster.listAvailable().stream().map(cluster::listTasks).toList();
+
+        cluster.listAvailable().forEach(cluster::restartWorker);
+        cluster.converge();
+
+        assertThat(cluster.listAvailable().stream().map(cluster::listTasks)).isEqualTo(expected);
+        assertThat(cluster.restoreCount).isZero();
+    }
+
+    @Test
+    void releasesTasksWhenAllWorkersLeaveAndRemembersTheirDisks() {
+        ModelCluster cluster = startCluster(16, 4, 3, 0);
+        List<Worker> workers = cluster.listAvailable();
+        List<List<Integer>> expected = workers.stream().map(cluster::listTasks).toList();
+
+        workers.forEach(worker -> worker.status = Status.LEAVING);
+        cluster.converge();
+        assertThat(cluster.placements).allMatch(placement -> placement.owner() == null);
+        workers.forEach(cluster::restartWorker);
+        cluster.converge();
+
+        assertThat(cluster.listAvailable().stream().map(cluster::listTasks)).isEqualTo(expected);
+    }
+
+    @Test
+    void switchesFromRebuildToReturningDisk() {
+        ModelCluster cluster = startCluster(8, 2, 1, 0);
+        Worker victim = cluster.listAvailable().get(0);
+        List<Integer> partitions = cluster.listTasks(victim);
+        victim.status = Status.ABSENT;
+        cluster.applyPlan();
+        cluster.advanceWorkers();
+        assertThat(listOwners(cluster, partitions)).doesNotContain(victim.id);
+        Worker rebuilder = cluster.listAvailable().get(0);
+
+        Worker restarted = cluster.restartWorker(victim);
+        cluster.scope = Scope.REPAIR;
+        for (int round = 0; round < 2; round++) {
+            partitions.forEach(partition ->
+                    rebuilder.copies.put(partition, ModelCluster.createCopy(partition, PhaseName.ACQUIRING, 10)));
+            cluster.applyPlan();
+            cluster.advanceWorkers();
+        }
+
+        assertThat(listOwners(cluster, partitions)).containsOnly(restarted.id);
+    }
+
+    @Test
+    void switchesToReturningDiskBeforeItHasCaughtUp() {
+        ModelCluster cluster = startCluster(1, 2, 1, 0);
+        Worker victim = cluster.workers.get(cluster.placements[0].owner());
+        victim.status = Status.ABSENT;
+        cluster.applyPlan();
+        Worker rebuilder = cluster.workers.get(cluster.placements[0].owner());
+        Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
+        Worker restarted = cluster.restartWorker(victim);
+        restarted.copies.put(0, ModelCluster.createCopy(0, PhaseName.RESTORING, 99_000));
+
+        rebuilder.copies.put(0, new CopyReport(0, PhaseName.ACQUIRING, 98_500, 1_500, 0, rebuild, false, 0, 0));
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner())
+                .as("the rebuild is nearly complete")
+                .isEqualTo(rebuilder.id);
+
+        rebuilder.copies.put(0, new CopyReport(0, PhaseName.ACQUIRING, 30_000, 70_000, 0, rebuild, false, 0, 0));
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(restarted.id);
+    }
+
+    @Test
+    void replacesRebuildingStandbyOnlyByRetainedCopyThatIsAhead() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Worker rebuilder = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
+        rebuilder.copies.put(0, new CopyReport(0, PhaseName.RESTORING, 30_000, 70_000, 0, rebuild, false, 0, 0));
+        Worker holder = cluster.addWorkers(1).get(0);
+
+        holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 20_000));
+        assertThat(cluster.applyPlan()).isEmpty();
+
+        holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 99_000));
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].standbys()).containsExactly(holder.id);
+    }
+
+    /** A restarted worker reports offset 0 for a copy until it has opened the files. */
+    @Test
+    void replacesRebuildingStandbyOnceRestartedWorkerHasOpenedItsCopy() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Worker rebuilder = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
+        rebuilder.copies.put(0, new CopyReport(0, PhaseName.RESTORING, 1_000, 99_000, 0, rebuild, false, 0, 0));
+        Worker holder = cluster.addWorkers(1).get(0);
+        holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 0));
+        assertThat(cluster.applyPlan())
+                .as("the files can be older than the rebuild")
+                .isEmpty();
+
+        holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 90_000));
+
+        cluster.applyPlan();
+
+        assertThat(cluster.placements[0].standbys()).containsExactly(holder.id);
+    }
+
+    @Test
+    void givesNoTaskToWorkerThatHasNotNoticedItsFence() {
+        ModelCluster cluster = startCluster(8, 2, 1, 1);
+        Worker victim = cluster.listAvailable().get(0);
+        victim.status = Status.ABSENT;
+        cluster.converge();
+
+        victim.status = Status.AVAILABLE;
+        for (int round = 0; round < 5; round++) {
+            cluster.applyPlan();
+        }
+        assertThat(cluster.listTasks(victim)).isEmpty();
+
+        cluster.converge();
+        assertThat(cluster.listTasks(victim)).hasSize(4);
+    }
+
+    /** A copy is closed for a moment between its release and its return as a standby. */
+    @Test
+    void keepsClosedStandbyOnWorkerThatCannotBuildCopies() {
+        ModelCluster cluster = startCluster(1, 3, 1, 1);
+        Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        standby.status = Status.QUARANTINED;
+        standby.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, ModelCluster.END_OFFSET));
+
+        assertThat(cluster.applyPlan()).isEmpty();
+    }
+
+    @Test
+    void leavingWorkerThatHasJustReceivedTaskRunsItUntilAnotherCopyIsReady() {
+        ModelCluster cluster = startCluster(1, 3, 1, 1);
+        cluster.workers.get(cluster.placements[0].owner()).status = Status.LEAVING;
+        cluster.applyPlan();
+        Worker receiver = cluster.workers.get(cluster.placements[0].owner());
+
+        receiver.status = Status.LEAVING;
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(receiver.id);
+
+        cluster.converge();
+        assertThat(cluster.placements[0].owner())
+                .isEqualTo(cluster.listAvailable().get(0).id);
+    }
+
+    @Test
+    void movesTaskOffBlockedCopyForGood() {
+        ModelCluster cluster = startCluster(2, 2, 1, 1);
+        Worker worker = cluster.workers.get(cluster.placements[0].owner());
+        worker.copies.put(0, new CopyReport(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
+
+        cluster.converge();
+
+        assertThat(cluster.placements[0].owner()).isNotEqualTo(worker.id);
+        assertThat(cluster.placements[0].standbys()).isEmpty();
+    }
+
+    @Test
+    void placesOwnerlessTaskOnBlockedCopyIfThereIsNoOther() {
+        ModelCluster cluster = startCluster(1, 1, 1, 0);
+        Worker worker = cluster.listAvailable().get(0);
+        worker.copies.put(0, new CopyReport(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
+        cluster.placements[0] = new Placement(0, null, List.of(), List.of());
+
+        cluster.applyPlan();
+
+        assertThat(cluster.placements[0].owner()).isEqualTo(worker.id);
+    }
+
+    @Test
+    void keepsHaltedTaskInPlace() {
+        ModelCluster cluster = startCluster(2, 1, 1, 0);
+        Worker worker = cluster.listAvailable().get(0);
+        worker.copies.replaceAll((partition, copy) -> ModelCluster.createCopy(partition, PhaseName.HALTED, 5));
+        cluster.addWorkers(1);
+
+        assertThat(cluster.applyPlan()).isEmpty();
+    }
+
+    @Test
+    void revokesClaimThatLiveWorkerFailsToRelease() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Placement before = cluster.placements[0];
+        cluster.placements[0] = new Placement(0, before.standbys().get(0), List.of(before.owner()), List.of());
+
+        assertThat(cluster.computePlan(false)).isEmpty();
+        assertThat(cluster.computePlan(true))
+                .singleElement()
+                .satisfies(placement -> assertThat(placement.revokedClaims()).hasSize(1));
+    }
+
+    @Test
+    void handsTasksToNewWorkerInGrowingBatches() {
+        ModelCluster cluster = startCluster(40, 1, 1, 1);
+        Worker added = cluster.addWorkers(1).get(0);
+        int runningCount = 0;
+        for (int round = 0; round < 100; round++) {
+            cluster.applyPlan();
+            assertThat(cluster.listTasks(added).size() - runningCount)
+                    .isLessThanOrEqualTo(Math.max(1, 2 * runningCount));
+            cluster.advanceWorkers();
+            runningCount = (int) added.copies.keySet().stream()
+                    .filter(partition -> ModelCluster.isRunning(added, partition))
+                    .count();
+        }
+        assertThat(runningCount).isBetween(17, 20);
+    }
+
+    @Test
+    void endsHandoverBatchAtItsByteLimit() {
+        ModelCluster cluster = startCluster(20, 1, 1, 1);
+        Worker added = cluster.addWorkers(1).get(0);
+        for (int round = 0; round < 100; round++) {
+            added.copies.replaceAll((partition, copy) -> copy.phase() != PhaseName.STANDBY
+                    ? copy
+                    : new CopyReport(partition, copy.phase(), copy.changelogOffset(), 0, 0, null, false, 0, 200 << 20));
+            int previousCount = cluster.listTasks(added).size();
+            cluster.applyPlan();
+            assertThat(cluster.listTasks(added)).hasSizeLessThanOrEqualTo(previousCount + 2);
+            cluster.advanceWorkers();
+        }
+        assertThat(cluster.listTasks(added)).hasSizeBetween(8, 10);
+    }
+
+    @Test
+    void adoptsClaimOfStandbyThatTookOverByItself() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Placement before = cluster.placements[0];
+        cluster.takeOver(0, cluster.workers.get(before.standbys().get(0)));
+
+        cluster.applyPlan();
+
+        assertThat(cluster.placements[0])
+                .isEqualTo(new Placement(
+                        0,
+                        before.standbys().get(0),
+                        List.of(before.owner()),
+                        List.of(),
+                        List.of(before.owner(), before.standbys().get(0))));
+    }
+
+    @Test
+    void givesEmptyWorkerTheCopiesOfAbsentOne() {
+        ModelCluster cluster = startCluster(64, 8, 3, 1);
+        Worker victim = cluster.listAvailable().get(0);
+        List<Integer> expected = cluster.listTasks(victim);
+        victim.status = Status.ABSENT;
+        cluster.converge();
+
+        Worker added = cluster.addWorkers(1).get(0);
+        cluster.converge();
+
+        assertThat(cluster.listTasks(added)).isEqualTo(expected);
+        assertThat(cluster.restoreCount).isEqualTo(victim.copies.size());
+    }
+
+    @Test
+    void groupsTasksByReplicaSet() {
+        ModelCluster cluster = new ModelCluster(1, 2048, 12, 1);
+        // Kafka shifts the followers by one broker after each round of leaders.
+        Arrays.setAll(cluster.replicaGroups, partition -> partition % (12 * 11));
+        cluster.addWorkers(144);
+        cluster.converge();
+        cluster.addWorkers(16);
+        cluster.converge();
+
+        assertThat(cluster.listAvailable().stream()
+                        .mapToLong(worker -> cluster.listTasks(worker).stream()
+                                .map(partition -> cluster.replicaGroups[partition])
+                                .distinct()
+                                .count())
+                        .average()
+                        .orElseThrow())
+                .as("replica sets per worker; grouping by leader alone gives about 10")
+                .isLessThan(2.5);
+    }
+
+    @Test
+    void scalesOutWithFewMoves() {
+        ModelCluster cluster = startCluster(512, 32, 6, 1);
+
+        cluster.addWorkers(8);
+        cluster.converge();
+
+        assertThat(cluster.ownerChangeCount).as("the new workers' share is 102").isBetween(96, 110);
+        assertThat(cluster.listAvailable()).allMatch(worker -> cluster.countLeaders(worker) <= 2);
+    }
+
+    @Test
+    void givesHotTaskItsOwnWorker() {
+        ModelCluster cluster = startCluster(16, 4, 1, 1);
+        cluster.weights[0] = 10;
+
+        cluster.converge();
+
+        assertThat(cluster.listTasks(cluster.workers.get(cluster.placements[0].owner())))
+                .containsExactly(0);
+        assertThat(cluster.ownerChangeCount).isBetween(3, 4);
+    }
+
+    @Test
+    void regroupsTasksAfterLeadersMove() {
+        ModelCluster cluster = startCluster(512, 40, 6, 1);
+        Arrays.setAll(cluster.leaders, partition -> cluster.random.nextInt(6));
+        Arrays.setAll(cluster.weights, partition -> 0.5 + cluster.random.nextDouble());
+
+        cluster.converge();
+
+        assertThat(cluster.listAvailable()).allMatch(worker -> cluster.countLeaders(worker) <= 2);
+    }
+
+    @Test
+    void spreadsTasksOverThousandWorkersThatJoinGradually() {
+        ModelCluster cluster = startCluster(2048, 100, 12, 1);
+
+        cluster.addWorkers(900);
+        cluster.converge();
+
+        assertThat(cluster.listAvailable())
+                .allSatisfy(worker -> assertThat(cluster.listTasks(worker)).hasSizeBetween(2, 3));
+    }
+}
