@@ -19,7 +19,8 @@ restart with a backlog, late cursors starved for 1.5 s.
   new partition would come last.
 - Each fetch names the epoch of its position, so the broker checks for truncation in the same request. Its check is
   stricter than the consumer's: it also objects if it does not know that epoch, which is true of a replica that was copied
-  after compaction. Only an end offset below the position therefore counts as a loss.
+  after compaction. At first only an end offset below the position counted as a loss, which was wrong: see
+  [lost-epochs.md](lost-epochs.md).
 - A cursor fails when its topic's ID changes. The consumer went on in the new topic.
 
 Batch headers, checksums, codecs, sessions, connections, TLS and SASL are still the classes of `kafka-clients`.

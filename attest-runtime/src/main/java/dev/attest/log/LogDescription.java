@@ -10,15 +10,21 @@ public record LogDescription(String clusterId, SortedMap<String, Topic> topics) 
      * One topic.
      *
      * @param leaders the leader's broker ID for each partition, or -1
+     * @param replicas the broker IDs of each partition's replicas
      * @param maxRecordBytes the largest sum of key, value and header bytes that a writer can send in one record
      * @param requiresKey whether the topic is compacted, and so refuses a record without a key
      * @param maxTimestampLeadMs how far ahead of the broker's clock a timestamp may be
      */
     public record Topic(
-            UUID id, List<Integer> leaders, int maxRecordBytes, boolean requiresKey, long maxTimestampLeadMs) {
-        /** Describes a topic that accepts any key and timestamp. */
+            UUID id,
+            List<Integer> leaders,
+            List<List<Integer>> replicas,
+            int maxRecordBytes,
+            boolean requiresKey,
+            long maxTimestampLeadMs) {
+        /** Describes an unreplicated topic that accepts any key and timestamp. */
         public Topic(UUID id, List<Integer> leaders, int maxRecordBytes) {
-            this(id, leaders, maxRecordBytes, false, Long.MAX_VALUE);
+            this(id, leaders, leaders.stream().map(List::of).toList(), maxRecordBytes, false, Long.MAX_VALUE);
         }
 
         public int getPartitionCount() {

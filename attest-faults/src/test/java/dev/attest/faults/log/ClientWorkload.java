@@ -124,7 +124,9 @@ final class ClientWorkload implements AutoCloseable {
 
     void waitForStall(String expectedText) {
         await().atMost(RECOVERY_TIMEOUT)
-                .untilAsserted(() -> assertThat(listStalls()).anyMatch(stall -> stall.contains(expectedText)));
+                .failFast(() -> assertThat(violations).isEmpty())
+                .untilAsserted(
+                        () -> assertThat(listStalls()).as("stalls").anyMatch(stall -> stall.contains(expectedText)));
     }
 
     /** Stops the operations, and checks their results against the real broker's logs. */

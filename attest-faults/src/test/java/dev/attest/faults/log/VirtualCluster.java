@@ -1,5 +1,6 @@
 package dev.attest.faults.log;
 
+import dev.attest.log.kafka.protocol.TopicIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -64,6 +65,8 @@ final class VirtualCluster implements AutoCloseable {
     volatile int resolutionShift;
     /** The metadata of the brokers that no longer receive updates. */
     final Map<Integer, View> staleViews = new ConcurrentHashMap<>();
+    /** The partitions of each fetch session. */
+    final Map<Integer, Set<TopicIndex>> sessionPartitions = new ConcurrentHashMap<>();
 
     private final List<ServerSocket> servers = new CopyOnWriteArrayList<>();
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();

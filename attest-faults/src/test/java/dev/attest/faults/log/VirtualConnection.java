@@ -1,13 +1,18 @@
 package dev.attest.faults.log;
 
 import dev.attest.faults.log.VirtualCluster.View;
+import dev.attest.log.kafka.protocol.TopicIndex;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -17,6 +22,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
@@ -95,6 +101,9 @@ final class VirtualConnection {
         for (int count = 0; count < treatment.forwardCount(); count++) {
             writeFrame(realBroker, request.serializeWithHeader(header));
             response = AbstractResponse.parseResponse(readFrame(realBroker), header);
+            if (request instanceof FetchRequest fetch) {
+                addForeignPartitions(fetch, (FetchResponse) response);
+            }
             translateResponse(response, treatment);
         }
         if (treatment.error() != Errors.NONE && !(response instanceof FetchResponse)) {
@@ -135,6 +144,38 @@ final class VirtualConnection {
             fetch.data().topics().forEach(topic -> topic.partitions().forEach(data -> data.setCurrentLeaderEpoch(-1)));
         } else if (request instanceof ListOffsetsRequest lookup) {
             lookup.topics().forEach(topic -> topic.partitions().forEach(data -> data.setCurrentLeaderEpoch(-1)));
+        }
+    }
+
+    /** A session's response omits the partitions without news, but never one that the broker does not lead. */
+    private void addForeignPartitions(FetchRequest request, FetchResponse response) {
+        if (response.sessionId() == FetchMetadata.INVALID_SESSION_ID) {
+            return;
+        }
+        Set<TopicIndex> members =
+                cluster.sessionPartitions.computeIfAbsent(response.sessionId(), id -> ConcurrentHashMap.newKeySet());
+        request.data()
+                .topics()
+                .forEach(topic -> topic.partitions()
+                        .forEach(data -> members.add(new TopicIndex(topic.topicId(), data.partition()))));
+        request.data()
+                .forgottenTopicsData()
+                .forEach(topic ->
+                        topic.partitions().forEach(index -> members.remove(new TopicIndex(topic.topicId(), index))));
+        Set<TopicIndex> omitted = new HashSet<>(members);
+        response.data()
+                .responses()
+                .forEach(topic -> topic.partitions()
+                        .forEach(data -> omitted.remove(new TopicIndex(topic.topicId(), data.partitionIndex()))));
+        for (TopicIndex member : omitted) {
+            if (getLocalView().getLeader(member.partition()) != brokerId) {
+                response.data()
+                        .responses()
+                        .add(new FetchableTopicResponse()
+                                .setTopicId(member.topicId())
+                                .setPartitions(List.of(FetchResponse.partitionResponse(
+                                        member.partition(), Errors.NOT_LEADER_OR_FOLLOWER))));
+            }
         }
     }
 

@@ -38,26 +38,11 @@ final class ClientSettings {
         this.config = config;
     }
 
-    /**
-     * An admin client neither checks {@code request.timeout.ms} nor refreshes its broker list while it waits for a
-     * silent broker. The short {@code metadata.max.age.ms} makes it do both; that request names no topics.
-     *
-     * <p>While no broker is reachable, it queues a metadata request per {@code retry.backoff.ms} and visits the whole
-     * queue as often, so its CPU use grows with the inverse square of that setting.
-     */
-    Map<String, Object> createAdminSettings(String role) {
-        return createAdminSettings(role, Map.of("metadata.max.age.ms", 500, "retry.backoff.ms", 100));
-    }
-
     /** Returns the admin settings for a request loop. */
     AbstractConfig createRequestConfig() {
-        return new AdminClientConfig(createAdminSettings("request", Map.of()));
-    }
-
-    private Map<String, Object> createAdminSettings(String role, Map<String, Object> extraDefaults) {
-        Map<String, Object> defaults = new HashMap<>(extraDefaults);
-        defaults.put("default.api.timeout.ms", Math.max(30_000, getRequestTimeoutMs(KafkaScope.ADMIN)));
-        return merge(KafkaScope.ADMIN, role, defaults, Map.of());
+        int timeoutMs = Math.max(30_000, getRequestTimeoutMs(KafkaScope.ADMIN));
+        return new AdminClientConfig(
+                merge(KafkaScope.ADMIN, "request", Map.of("default.api.timeout.ms", timeoutMs), Map.of()));
     }
 
     /** Input and standbys are fetched on a period rather than per record: the commit interval hides the delay. */

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.kafka.common.KafkaFuture;
 
 /** Adapts the futures and threads of Kafka clients to the contract of {@link Log}. */
 final class Futures {
@@ -33,10 +32,6 @@ final class Futures {
             result.completeExceptionally(createFailure(operation, e));
         }
         return result;
-    }
-
-    static <T> CompletableFuture<T> toCompletableFuture(KafkaFuture<T> future) {
-        return future.toCompletionStage().toCompletableFuture();
     }
 
     /** Returns a future that is empty if {@code future} fails with {@code errorType}. */

@@ -32,8 +32,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -45,6 +45,7 @@ public final class KafkaLog implements Log {
     private static final int BACKGROUND_CONNECTION = 2;
 
     private static final int CONTROLLER_CONNECTION = 3;
+    private static final long CREATION_TIMEOUT_MS = 2_000;
     private static final long CLOSE_TIMEOUT_MS = 500;
 
     private final Topics topics;
@@ -92,8 +93,14 @@ public final class KafkaLog implements Log {
         try {
             // Its connections are created on its own thread during the checks.
             RequestLoop appendLoop = log.getAppendLoop();
-            Supplier<Admin> adminFactory = () -> Admin.create(log.settings.createAdminSettings("provision"));
-            log.acceptCluster(new Provisioner(log.inspector, adminFactory, config, topics).prepareCluster());
+            RequestLoop.Policy creation =
+                    new RequestLoop.Policy(BACKGROUND_CONNECTION, CREATION_TIMEOUT_MS, /* isRepeatable= */ true);
+            log.acceptCluster(new Provisioner(
+                            log.inspector,
+                            topic -> TopicCreation.createTopic(log.requests, creation, topic),
+                            config,
+                            topics)
+                    .prepareCluster());
             Stream.of(topics.getControl().topic(), topics.getHeartbeat().topic(), topics.getChangelog())
                     .forEach(appendLoop::addTopic);
             return log;
@@ -303,6 +310,11 @@ public final class KafkaLog implements Log {
                                     .map(partition -> partition.leader() == null
                                             ? -1
                                             : partition.leader().id())
+                                    .toList(),
+                            state.description().partitions().stream()
+                                    .map(partition -> partition.replicas().stream()
+                                            .map(Node::id)
+                                            .toList())
                                     .toList(),
                             settings.computeMaxRecordBytes(recordMaxMessageBytes(state)),
                             state.getSetting("cleanup.policy").contains("compact"),

@@ -10,9 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -25,16 +23,19 @@ final class Provisioner {
     private static final Logger LOG = LoggerFactory.getLogger(Provisioner.class);
     private static final int CREATION_RETRY_COUNT = 300;
     private static final int CREATION_ROUND_COUNT = 3;
-    private static final int CREATION_TIMEOUT_MS = 2_000;
 
-    private final Supplier<Admin> adminFactory;
+    private final Function<NewTopic, CompletableFuture<?>> topicCreator;
     private final ClusterInspector inspector;
     private final AttestConfig config;
     private final Topics topics;
 
-    Provisioner(ClusterInspector inspector, Supplier<Admin> adminFactory, AttestConfig config, Topics topics) {
+    Provisioner(
+            ClusterInspector inspector,
+            Function<NewTopic, CompletableFuture<?>> topicCreator,
+            AttestConfig config,
+            Topics topics) {
         this.inspector = inspector;
-        this.adminFactory = adminFactory;
+        this.topicCreator = topicCreator;
         this.config = config;
         this.topics = topics;
     }
@@ -58,9 +59,7 @@ final class Provisioner {
                     .listAll().stream()
                             .filter(topic -> !cluster.topics().containsKey(topic.name()))
                             .toList();
-            try (Admin admin = adminFactory.get()) {
-                cluster.topics().putAll(createTopics(admin, missing));
-            }
+            cluster.topics().putAll(createTopics(missing));
             requireSafe(cluster);
         }
         new SafetyRules(cluster, topics).findWarnings().forEach(LOG::warn);
@@ -88,7 +87,7 @@ final class Provisioner {
      * Sends each request once per round and takes a timeout for an unknown outcome. When hundreds of workers start
      * together, the client's own retries overload the controller, long after the first worker has created the topics.
      */
-    private Map<String, TopicState> createTopics(Admin admin, List<NewTopic> missing) {
+    private Map<String, TopicState> createTopics(List<NewTopic> missing) {
         List<String> names = missing.stream().map(NewTopic::name).toList();
         Map<String, TopicState> created = Map.of();
         for (int round = 0; round < CREATION_ROUND_COUNT; round++) {
@@ -98,11 +97,7 @@ final class Provisioner {
                 if (!created.containsKey(topic.name())) {
                     results.put(
                             topic.name(),
-                            Futures.toCompletableFuture(admin.createTopics(
-                                                    List.of(topic),
-                                                    new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MS))
-                                            .all())
-                                    .exceptionally(Provisioner::ignoreRace));
+                            topicCreator.apply(topic).thenRun(() -> {}).exceptionally(Provisioner::ignoreRace));
                 }
             }
             results.forEach((name, result) -> waitFor("create topic " + name, result));

@@ -28,6 +28,15 @@ class ClockRulesTest {
     }
 
     @Test
+    void clientsThatCannotTakeAnotherClockAreNotUsed() {
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("org\\.apache\\.kafka\\.clients\\..*\\.(Kafka)?(Admin|AdminClient|Consumer|Producer)")
+                .check(CLASSES);
+    }
+
+    @Test
     void kafkaClassesDoNotGetTheWallClock() {
         noClasses().should().accessField(Time.class, "SYSTEM").check(CLASSES);
     }

@@ -1,0 +1,48 @@
+package dev.attest.log.kafka;
+
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.CreateTopicsResponse;
+
+/** Creates a topic through any broker, which forwards the request to the controller. */
+final class TopicCreation {
+    private TopicCreation() {}
+
+    /** After a timeout the topic can still be created. */
+    static CompletableFuture<?> createTopic(RequestLoop loop, RequestLoop.Policy policy, NewTopic definition) {
+        CreatableTopic topic = new CreatableTopic()
+                .setName(definition.name())
+                .setNumPartitions(definition.numPartitions())
+                .setReplicationFactor(definition.replicationFactor());
+        if (definition.replicasAssignments() != null) {
+            definition
+                    .replicasAssignments()
+                    .forEach((partition, brokerIds) -> topic.assignments()
+                            .add(new CreatableReplicaAssignment()
+                                    .setPartitionIndex(partition)
+                                    .setBrokerIds(brokerIds)));
+        }
+        definition
+                .configs()
+                .forEach((name, value) -> topic.configs()
+                        .add(new CreatableTopicConfig().setName(name).setValue(value)));
+        CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs((int) policy.timeoutMs());
+        request.topics().add(topic);
+        return loop.call(Route.ANY_BROKER, policy, new CreateTopicsRequest.Builder(request), response -> {
+            for (var result : ((CreateTopicsResponse) response).data().topics()) {
+                if (result.errorCode() != Errors.NONE.code()) {
+                    throw Errors.forCode(result.errorCode()).exception(result.errorMessage());
+                }
+            }
+            return response;
+        });
+    }
+}
