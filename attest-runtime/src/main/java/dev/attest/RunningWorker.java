@@ -32,7 +32,7 @@ public final class RunningWorker implements AutoCloseable {
      */
     public <T> CompletableFuture<T> readCommitted(int partition, Function<CommittedState, T> function) {
         return worker.readCommitted(
-                partition, (reader, commit) -> function.apply(program.openCommittedState(reader, commit)));
+                partition, (reader, commit) -> program.readCommittedState(reader, commit, function));
     }
 
     /** Returns a future that completes once the worker has stopped and released its resources. */

@@ -1,8 +1,10 @@
 package dev.attest.cli;
 
 import dev.attest.api.Application;
+import dev.attest.api.Partitioner;
 import dev.attest.payments.Payments;
 import java.time.Duration;
+import java.util.Locale;
 import picocli.CommandLine.Option;
 
 /** The options that describe the payments job. */
@@ -10,6 +12,7 @@ public final class JobOptions {
     private static final String INPUT = "--input";
     private static final String OUTPUT = "--output";
     private static final String WINDOW = "--window";
+    private static final String PARTITIONER = "--partitioner";
 
     @Option(names = INPUT, paramLabel = "TOPIC", description = "Default: ${DEFAULT-VALUE}.")
     public String inputTopic = "payments";
@@ -20,12 +23,20 @@ public final class JobOptions {
     @Option(names = WINDOW, paramLabel = "DURATION", description = "How long a payment ID is remembered. Default: 7d.")
     public Duration window = Duration.ofDays(7);
 
+    @Option(
+            names = PARTITIONER,
+            paramLabel = "NAME",
+            description =
+                    "The producers' partitioner: murmur2 (Java), crc32 (librdkafka) or fnv1a (Sarama) rejects misrouted payments, and any accepts them. Default: learned, which halts at one.")
+    public Partitioner partitioner = Partitioner.LEARNED;
+
     /** Returns false if {@code name} is not one of these options. */
     public boolean setOption(String name, String value) {
         switch (name) {
             case INPUT -> inputTopic = value;
             case OUTPUT -> outputTopic = value;
             case WINDOW -> window = Durations.parseDuration(value);
+            case PARTITIONER -> partitioner = Partitioner.valueOf(value.toUpperCase(Locale.ROOT));
             default -> {
                 return false;
             }
@@ -34,6 +45,6 @@ public final class JobOptions {
     }
 
     public Application createApplication() {
-        return Payments.createApplication(inputTopic, outputTopic, window);
+        return Payments.createApplication(inputTopic, outputTopic, window, partitioner);
     }
 }

@@ -30,4 +30,15 @@ class PageViewCountsTest {
                 .extracting(InputRecord::getValue)
                 .containsExactly("no-page");
     }
+
+    @Test
+    void firstViewIsRememberedWithPresentDayTimestamps() {
+        long startMs = 1_800_000_000_000L;
+        TestDriver driver = new TestDriver(PageViewCounts.createApplication());
+        driver.send(VIEWS, "ada", "view-1 /home", startMs);
+        driver.processInput();
+        driver.send(VIEWS, "ada", "view-1 /home", startMs + 1_000);
+        driver.send(VIEWS, "ada", "view-2 /home", startMs + 300_000);
+        assertThat(driver.readOutput(COUNTS)).extracting(InputRecord::getValue).containsExactly(1L);
+    }
 }

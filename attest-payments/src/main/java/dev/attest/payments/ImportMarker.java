@@ -32,6 +32,13 @@ public record ImportMarker(long importId, long expiryMs) {
         return encodeMarkers(List.of(this));
     }
 
+    /** Gives an opening marker its whole timeout from {@code streamTimeMs}, even if the command's clock is behind. */
+    ImportMarker extendFrom(long streamTimeMs) {
+        return expiryMs == Long.MIN_VALUE
+                ? this
+                : new ImportMarker(importId, Math.max(expiryMs, streamTimeMs + TIMEOUT_MS));
+    }
+
     boolean isOpen(long streamTimeMs) {
         return streamTimeMs < expiryMs;
     }

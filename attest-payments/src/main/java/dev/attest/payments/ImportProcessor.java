@@ -2,6 +2,8 @@ package dev.attest.payments;
 
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueStore;
+import dev.attest.api.PartitionCheck;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Processor;
 import dev.attest.api.TaskContext;
 import dev.attest.api.WindowedSet;
@@ -10,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,18 +29,29 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final KeyValueStore<byte[], Total> totals;
     private final KeyValueStore<byte[], byte[]> importedTotals;
     private final OpenImports openImports;
+    private final Partitioner partitioner;
+    private final PartitionCheck partitionCheck;
+    private final Predicate<byte[]> hasTotal;
     private final List<Runnable> additions = new ArrayList<>();
 
-    ImportProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec) {
+    ImportProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Partitioner partitioner) {
+        this.partitioner = partitioner;
+        partitionCheck = task.getPartitionCheck();
         seenIds = task.getWindowedSet(seenIdsSpec);
         totals = task.getKeyValueStore(Payments.TOTALS);
         importedTotals = task.getKeyValueStore(Payments.IMPORTED_TOTALS);
+        hasTotal = TotalKeys.createMerchantTest(totals);
         openImports = new OpenImports(task);
     }
 
     @Override
     public boolean hasPriority() {
         return openImports.isAnyOpen();
+    }
+
+    @Override
+    public byte[] createBarrier() {
+        return new ImportBatch().toByteArray();
     }
 
     @Override
@@ -53,12 +67,14 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void visitId(byte[] merchant, byte[] paymentId, long stampMs) {
+        addMerchant(merchant);
         seenIds.prefetch(merchant, paymentId);
         additions.add(() -> seenIds.add(merchant, paymentId, stampMs));
     }
 
     @Override
     public void visitTotal(byte[] merchant, byte[] currency, Total opening) {
+        addMerchant(merchant);
         byte[] key = TotalKeys.encodeKey(merchant, currency);
         byte[] stored = importedTotals.get(key);
         Total previous = stored == null ? Total.ZERO : Total.decode(stored);
@@ -83,5 +99,18 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     new String(merchant, StandardCharsets.UTF_8),
                     current);
         }
+    }
+
+    /** A row outside the partition of its merchant's payments would never be used. A learned partitioner yields to rows. */
+    private void addMerchant(byte[] merchant) {
+        if (partitioner != Partitioner.LEARNED && partitioner != Partitioner.ANY) {
+            partitionCheck.findExpectedPartition(merchant, hasTotal).ifPresent(expected -> {
+                throw new IllegalArgumentException("an imported row is misrouted: partitioner " + partitioner
+                        + " puts merchant " + new String(merchant, StandardCharsets.UTF_8) + " in partition " + expected
+                        + ". Run the workers with --partitioner any until they have passed these rows, and import them again with --partitioner "
+                        + partitioner);
+            });
+        }
+        partitionCheck.addKey(merchant);
     }
 }

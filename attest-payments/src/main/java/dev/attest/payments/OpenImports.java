@@ -23,7 +23,7 @@ final class OpenImports {
 
     void applyMarker(ImportMarker update) {
         markers.removeIf(marker -> marker.importId() == update.importId());
-        markers.add(update);
+        markers.add(update.extendFrom(task.getStreamTimeMs()));
         markers.removeIf(marker -> !marker.isOpen(task.getStreamTimeMs()));
         store.put(STORE_KEY, markers.isEmpty() ? null : ImportMarker.encodeMarkers(markers));
     }

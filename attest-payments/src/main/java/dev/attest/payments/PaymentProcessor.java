@@ -3,6 +3,7 @@ package dev.attest.payments;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Output;
+import dev.attest.api.PartitionCheck;
 import dev.attest.api.Processor;
 import dev.attest.api.TaskContext;
 import dev.attest.api.Topic;
@@ -10,21 +11,27 @@ import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each payment of one partition its result: validation first, then the duplicate test, then the overflow test. */
+/** Gives each payment of one partition its result: validation, then the tests for misrouting, a duplicate and overflow. */
 final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     private final WindowedSet<byte[], byte[]> seenIds;
     private final KeyValueStore<byte[], Total> totals;
     private final Output<byte[], byte[]> results;
     private final ResultWriter writer;
+    private final PartitionCheck partitionCheck;
+    private final Predicate<byte[]> hasTotal;
 
     PaymentProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Topic<byte[], byte[]> resultTopic) {
         seenIds = task.getWindowedSet(seenIdsSpec);
         totals = task.getKeyValueStore(Payments.TOTALS);
         results = task.getOutput(resultTopic);
+        partitionCheck = task.getPartitionCheck();
+        hasTotal = TotalKeys.createMerchantTest(totals);
         writer = new ResultWriter(task.getPartition());
     }
 
@@ -41,7 +48,19 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
 
     @Override
     public void process(InputRecord<byte[], ParsedValue> record) {
-        byte[] result = computeResult(record.getKey(), record.getValue(), record.getOffset());
+        emitResult(record, computeResult(record.getKey(), record.getValue(), record.getOffset()));
+    }
+
+    @Override
+    public boolean reject(InputRecord<byte[], byte[]> record, String reason) {
+        // The writer takes printable ASCII that needs no escape.
+        emitResult(
+                record,
+                writer.writeRejected(reason.replace('"', '\'').replaceAll("[^ -~]|\\\\", "?"), record.getOffset()));
+        return true;
+    }
+
+    private void emitResult(InputRecord<byte[], ?> record, byte[] result) {
         try {
             results.emit(record.getKey(), result);
         } catch (RecordTooLargeException | InvalidRecordException e) {
@@ -68,7 +87,15 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
 
     private byte[] applyPayment(byte[] merchant, ParsedValue.Payment payment, long offset) {
         byte[] totalKey = payment.getTotalKey(merchant);
-        Total before = Objects.requireNonNullElse(totals.get(totalKey), Total.ZERO);
+        Total stored = totals.get(totalKey);
+        if (stored == null) {
+            OptionalInt expected = partitionCheck.findExpectedPartition(merchant, hasTotal);
+            if (expected.isPresent()) {
+                return writer.writeRejected(
+                        "the merchant is misrouted; expected partition " + expected.getAsInt(), offset);
+            }
+        }
+        Total before = Objects.requireNonNullElse(stored, Total.ZERO);
         long totalMinor = before.totalMinor() + payment.amountMinor;
         boolean isOverflow = ((before.totalMinor() ^ totalMinor) & (payment.amountMinor ^ totalMinor)) < 0;
         if (isOverflow && !seenIds.contains(merchant, payment.id)) {
@@ -79,6 +106,9 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         }
         Total after = new Total(totalMinor, before.paymentCount() + 1);
         totals.put(totalKey, after);
+        if (stored == null) {
+            partitionCheck.addKey(merchant);
+        }
         return writer.writeAccepted(payment, after, offset);
     }
 }

@@ -4,6 +4,7 @@ import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
 import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
@@ -28,8 +29,14 @@ public final class Payments {
 
     private Payments() {}
 
-    /** Describes the job. {@code window} is how long an accepted payment ID makes later ones duplicates. */
+    /** Describes the job with a {@linkplain Partitioner#LEARNED learned} partitioner. */
     public static Application createApplication(String inputTopic, String outputTopic, Duration window) {
+        return createApplication(inputTopic, outputTopic, window, Partitioner.LEARNED);
+    }
+
+    /** Describes the job. {@code window} is how long an accepted payment ID makes later ones duplicates. */
+    public static Application createApplication(
+            String inputTopic, String outputTopic, Duration window, Partitioner partitioner) {
         if (inputTopic.equals(outputTopic)) {
             throw new IllegalArgumentException("the input and the output are the same topic, " + inputTopic);
         }
@@ -42,7 +49,8 @@ public final class Payments {
                 .addStore(IMPORTED_TOTALS)
                 .addOutput(results, Partitioning.SAME_AS_INPUT)
                 .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
-                .addInput(IMPORTS, InputMode.PRIORITY, task -> new ImportProcessor(task, seenIds))
+                .addInput(IMPORTS, InputMode.PRIORITY, task -> new ImportProcessor(task, seenIds, partitioner))
+                .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant)
                 .allowDryRuns()
                 .build();
     }

@@ -1,6 +1,9 @@
 package dev.attest.payments;
 
+import dev.attest.api.ReadOnlyKeyValueStore;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.Predicate;
 
 /** The key of a total: the merchant ID's length minus one in a byte, the merchant ID, and the currency. */
 final class TotalKeys {
@@ -12,6 +15,16 @@ final class TotalKeys {
         System.arraycopy(merchant, 0, key, 1, merchant.length);
         System.arraycopy(currency, 0, key, 1 + merchant.length, currency.length);
         return key;
+    }
+
+    static byte[] decodeMerchant(byte[] key) {
+        return Arrays.copyOfRange(key, 1, key.length - Identifiers.CURRENCY_LENGTH);
+    }
+
+    /** Returns a test of whether {@code totals} has a total of a merchant. */
+    static Predicate<byte[]> createMerchantTest(ReadOnlyKeyValueStore<byte[], Total> totals) {
+        return merchant ->
+                totals.scanPrefix(encodeKey(merchant, new byte[0])).findAny().isPresent();
     }
 
     static String decodeCurrency(byte[] key) {

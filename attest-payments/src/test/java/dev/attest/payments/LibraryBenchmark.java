@@ -23,6 +23,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.LogQueries;
 import dev.attest.program.Program;
 import dev.attest.runtime.Clock;
 import dev.attest.store.CommitRecord;
@@ -39,6 +40,7 @@ import dev.attest.store.WriteBuffer;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -234,9 +236,14 @@ public final class LibraryBenchmark {
                 new LogDescription("cluster", topics),
                 Clock.SYSTEM,
                 () -> {},
-                unused -> {
-                    throw new UnsupportedOperationException("no input has priority");
-                }));
+                (LogQueries) Proxy.newProxyInstance(
+                        LogQueries.class.getClassLoader(),
+                        new Class<?>[] {LogQueries.class},
+                        (proxy, method, arguments) -> switch (method.getName()) {
+                            case "getBrokerTimeLowerBoundMs" -> System.currentTimeMillis();
+                            case "getPinnedPartitionCount" -> 1;
+                            default -> throw new UnsupportedOperationException(method.getName());
+                        })));
     }
 
     private record QueueCursor(Queue<Batch> queue) implements Cursor {

@@ -161,6 +161,13 @@ class PaymentsTest {
     }
 
     @Test
+    void importOfACommandWithASlowClockIsOpen() {
+        sendPayment("m", "a", 1, 1_800_000_000_000L);
+        sendMarker(ImportMarker.createOpening(1, 1_700_000_000_000L));
+        assertThat(sendPaymentBehindBacklog("open")).contains("duplicate");
+    }
+
+    @Test
     void malformedImportHaltsWithItsOffset() {
         driver.send(Payments.IMPORTS, null, new byte[] {1, 0, 2}, 0);
         assertThatThrownBy(driver::processInput).hasMessageContainingAll("test-import", "offset 0", "malformed");

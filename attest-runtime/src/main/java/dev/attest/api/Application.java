@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param stores the stores that have no handler
  * @param deadLetterTopic the topic for bad records, or null if they halt their task
  * @param allowsDryRuns see {@link ApplicationBuilder#allowDryRuns}
+ * @param partitionCheck see {@link ApplicationBuilder#checkPartitioning}
  */
 public record Application(
         List<InputBinding<?, ?>> inputs,
@@ -22,7 +23,20 @@ public record Application(
         List<TimerBinding<?>> timers,
         List<WindowBinding<?, ?>> windows,
         @Nullable String deadLetterTopic,
-        boolean allowsDryRuns) {
+        boolean allowsDryRuns,
+        @Nullable PartitionCheckBinding<?> partitionCheck) {
+
+    /** Describes an application without a {@link PartitionCheck}. */
+    public Application(
+            List<InputBinding<?, ?>> inputs,
+            List<OutputBinding> outputs,
+            List<StoreSpec> stores,
+            List<TimerBinding<?>> timers,
+            List<WindowBinding<?, ?>> windows,
+            @Nullable String deadLetterTopic,
+            boolean allowsDryRuns) {
+        this(inputs, outputs, stores, timers, windows, deadLetterTopic, allowsDryRuns, null);
+    }
 
     /** Describes an application without dry runs. */
     public Application(
@@ -46,6 +60,10 @@ public record Application(
 
     /** Windows and the factory of their handlers. */
     public record WindowBinding<K, V>(WindowSpec<K, V> spec, Function<TaskContext, WindowHandler<K, V>> factory) {}
+
+    /** The arguments of {@link ApplicationBuilder#checkPartitioning}. */
+    public record PartitionCheckBinding<K>(
+            Partitioner partitioner, KeyValueSpec<K, ?> store, Function<K, byte[]> toInputKey) {}
 
     /** Starts an empty description. */
     public static ApplicationBuilder builder() {

@@ -20,6 +20,7 @@ public final class ApplicationBuilder {
     private final Set<String> declarations = new HashSet<>();
     private @Nullable String deadLetterTopic;
     private @Nullable String inputWithoutMode;
+    private Application.@Nullable PartitionCheckBinding<?> partitionCheck;
     private boolean hasRepartition;
     private boolean allowsDryRuns;
 
@@ -114,6 +115,20 @@ public final class ApplicationBuilder {
     }
 
     /**
+     * Gives each task a {@link PartitionCheck}, which the processors must then call for every key that has no state.
+     *
+     * @param store a store of this application with an entry for each key that has state. A task reads it once, when it
+     *     first runs with the check
+     * @param toInputKey gives the serialized input key that a key of {@code store} belongs to
+     */
+    public <K> ApplicationBuilder checkPartitioning(
+            Partitioner partitioner, KeyValueSpec<K, ?> store, Function<K, byte[]> toInputKey) {
+        addDeclaration("the partition check");
+        partitionCheck = new Application.PartitionCheckBinding<>(partitioner, store, toInputKey);
+        return this;
+    }
+
+    /**
      * Returns the application.
      *
      * @throws IllegalArgumentException if the topics do not fit together
@@ -135,6 +150,10 @@ public final class ApplicationBuilder {
                     "input " + inputWithoutMode + " needs an explicit InputMode: unless it is"
                             + " UNTIMED, it can close windows and fire timers before the repartitioned records arrive");
         }
+        if (partitionCheck != null && !stores.contains(partitionCheck.store())) {
+            throw new IllegalArgumentException(
+                    "store " + partitionCheck.store().name() + " of the partition check is not declared");
+        }
         return new Application(
                 List.copyOf(inputs),
                 List.copyOf(outputs),
@@ -142,7 +161,8 @@ public final class ApplicationBuilder {
                 List.copyOf(timers),
                 List.copyOf(windows),
                 deadLetterTopic,
-                allowsDryRuns);
+                allowsDryRuns,
+                partitionCheck);
     }
 
     private void addDeclaration(String role, Topic<?, ?> topic) {

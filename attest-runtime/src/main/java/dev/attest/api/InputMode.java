@@ -17,7 +17,7 @@ public enum InputMode {
     /**
      * Like {@link #UNMERGED}, but while its processor {@linkplain Processor#hasPriority has priority}, a record of an
      * input with another mode waits for every record that this input's partition had when that record was written. The
-     * task asks this partition's leader for its end offset after each fetch, and waits while it has no leader.
+     * task {@linkplain Processor#createBarrier finds this partition's end} after each fetch, and waits while it has no leader.
      */
     PRIORITY
 }

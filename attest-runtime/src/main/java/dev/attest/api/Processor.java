@@ -1,5 +1,7 @@
 package dev.attest.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Processes one input of one task, on one thread at a time. Its writes to stores and outputs take effect exactly once.
  * The method itself can run again for a record after a crash, and fields do not survive, so keep all state in stores.
@@ -35,5 +37,14 @@ public interface Processor<K, V> {
      */
     default boolean hasPriority() {
         return true;
+    }
+
+    /**
+     * For an {@link InputMode#PRIORITY} input, returns a serialized value that {@link #process} ignores, or null. The task
+     * appends it, with a null key and timestamp 0, to prove where the partition ends. With null it can only ask the
+     * leader, and one that does not know yet that it was replaced can omit the newest records.
+     */
+    default byte @Nullable [] createBarrier() {
+        return null;
     }
 }

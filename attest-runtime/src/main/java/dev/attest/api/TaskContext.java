@@ -10,9 +10,19 @@ public interface TaskContext {
 
     /**
      * Returns the largest timestamp among the task's input records so far, the current one included. It starts at 0 and
-     * ignores timestamps that are more than one hour ahead of the worker's clock.
+     * ignores timestamps that are more than one hour ahead of the brokers' clock.
      */
     long getStreamTimeMs();
+
+    /**
+     * Returns the time to count a timeout from. That is the stream time, unless it may be standing still: then it is at
+     * least the timestamp of an {@linkplain InputMode#UNTIMED untimed} record, or the brokers' clock for a record whose
+     * timestamp is negative or too far ahead.
+     */
+    long getWriteTimeMs();
+
+    /** Returns the check that {@link ApplicationBuilder#checkPartitioning} has declared. */
+    PartitionCheck getPartitionCheck();
 
     /** Returns the writer of an output or of a repartition stage. */
     <K, V> Output<K, V> getOutput(Topic<K, V> topic);

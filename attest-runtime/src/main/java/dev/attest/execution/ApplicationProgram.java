@@ -69,9 +69,25 @@ public final class ApplicationProgram implements Program {
         return allowsDryRuns() ? this::startExecution : new WarmUpProgram(application, topics, stores);
     }
 
-    /** Returns the typed view of {@code reader}, which holds the state at {@code commit}, or is empty if that is null. */
+    /** Calls {@code function} with the typed view of {@code reader}, which holds the state at {@code commit}, or is empty if that is null. The view is invalid afterwards. */
+    public <T> T readCommittedState(
+            StateReader reader, @Nullable CommitPoint commit, Function<CommittedState, T> function) {
+        AccessScope access = new AccessScope();
+        try {
+            return function.apply(openView(reader, commit, access));
+        } finally {
+            access.exit();
+        }
+    }
+
+    /** Returns that view for the calling thread, which must be the only user of {@code reader}. */
     public CommittedState openCommittedState(StateReader reader, @Nullable CommitPoint commit) {
-        return new CommittedView(topics.applicationId(), stores, reader, commit);
+        return openView(reader, commit, new AccessScope());
+    }
+
+    private CommittedState openView(StateReader reader, @Nullable CommitPoint commit, AccessScope access) {
+        access.enter();
+        return new CommittedView(topics.applicationId(), stores, reader, commit, access);
     }
 
     private static void checkTopicNames(Topics topics) {

@@ -23,26 +23,33 @@ final class CommittedView implements CommittedState {
     private final long sequence;
     private final InputProgress progress;
     private final TypedStores stores;
+    private final TaskTime time;
+    private final AccessScope access;
 
     CommittedView(
-            String applicationId, List<StoreDefinition> definitions, StateReader reader, @Nullable CommitPoint commit) {
+            String applicationId,
+            List<StoreDefinition> definitions,
+            StateReader reader,
+            @Nullable CommitPoint commit,
+            AccessScope access) {
+        this.access = access;
         this.reader = reader;
         sequence = commit == null ? 0 : commit.header().sequence();
         progress = commit == null ? InputProgress.INITIAL : commit.header().progress();
+        time = new TaskTime(progress);
         stores = new TypedStores(
-                applicationId,
-                definitions,
-                name -> new ReadOnlyEntries(reader.getKeyValueStore(name)),
-                progress::streamTimeMs);
+                applicationId, definitions, name -> new ReadOnlyEntries(reader.getKeyValueStore(name)), time, access);
     }
 
     @Override
     public long getCommitSequence() {
+        access.checkAccess();
         return sequence;
     }
 
     @Override
     public SortedMap<String, Long> getInputOffsets() {
+        access.checkAccess();
         SortedMap<String, Long> offsets = new TreeMap<>();
         progress.positions().forEach((topic, position) -> offsets.put(topic, position.offset()));
         return offsets;
@@ -50,26 +57,30 @@ final class CommittedView implements CommittedState {
 
     @Override
     public long getStreamTimeMs() {
+        access.checkAccess();
         return progress.streamTimeMs();
     }
 
     @Override
     public <K, V> ReadOnlyKeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec) {
+        access.checkAccess();
         return stores.openKeyValueStore(spec);
     }
 
     @Override
     public <K, M> boolean containsMember(WindowedSetSpec<K, M> spec, K key, M member) {
+        access.checkAccess();
         return reader.getWindowedSet(stores.getDefinition(spec.name(), StoreDefinition.Kind.WINDOWED_SET)
                         .name())
                 .contains(
                         stores.bind(spec, spec.keySerde()).encode(key),
                         stores.bind(spec, spec.memberSerde()).encode(member),
-                        progress.streamTimeMs() / 1000);
+                        time.getStoreTime(spec.name()).getTimeMs() / 1000);
     }
 
     @Override
     public <K, V> @Nullable V getWindowValue(WindowSpec<K, V> spec, K key, long startMs) {
+        access.checkAccess();
         return stores.openWindowStore(spec).get(key, startMs);
     }
 

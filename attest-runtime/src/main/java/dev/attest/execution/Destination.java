@@ -3,7 +3,6 @@ package dev.attest.execution;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogDescription;
 import dev.attest.program.ExecutionContext;
-import dev.attest.runtime.Clock;
 import java.util.Objects;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -16,17 +15,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Destination {
     private final String topic;
+    /** Added partitions stay unused, so that each key's records stay in one partition and in order. */
     private final int partitionCount;
+
     private final LogDescription.Topic description;
-    private final Clock clock;
+    private final TaskScope scope;
     private final int taskPartition;
     private final boolean isPartitionKept;
 
-    Destination(String topic, Partitioning partitioning, ExecutionContext context, int taskCount) {
+    Destination(String topic, Partitioning partitioning, ExecutionContext context, int taskCount, TaskScope scope) {
         description = describeTopic(context, topic);
         this.topic = topic;
-        partitionCount = description.getPartitionCount();
-        clock = context.clock();
+        partitionCount = context.queries().getPinnedPartitionCount(topic);
+        this.scope = scope;
         taskPartition = context.partition() % partitionCount;
         isPartitionKept = partitioning == Partitioning.SAME_AS_INPUT && partitionCount == taskCount;
     }
@@ -48,6 +49,7 @@ final class Destination {
     }
 
     void checkRecord(byte @Nullable [] key, long recordBytes) {
+        scope.getAccess().checkAccess();
         if (recordBytes > description.maxRecordBytes()) {
             throw new RecordTooLargeException("a record for topic " + topic + " has " + recordBytes
                     + " bytes of key, value and headers; the limit is " + description.maxRecordBytes());
@@ -59,7 +61,10 @@ final class Destination {
     }
 
     void checkTimestamp(long timestampMs) {
-        long leadMs = timestampMs - clock.getEpochMs();
+        if (timestampMs <= description.maxTimestampLeadMs()) {
+            return;
+        }
+        long leadMs = timestampMs - scope.readBrokerTimeMs(timestampMs - description.maxTimestampLeadMs());
         if (leadMs > description.maxTimestampLeadMs()) {
             throw new InvalidRecordException(
                     "a record for topic " + topic + " has timestamp " + timestampMs + ", which is " + leadMs

@@ -1,7 +1,6 @@
 package dev.attest.execution;
 
 import dev.attest.store.KeyValueBuffer;
-import java.util.function.LongSupplier;
 
 /**
  * A key-value store with a time to live. Each value has its expiry time as a {@link TimePrefix}, and that alone decides
@@ -12,7 +11,7 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
 
     private final KeyValueBuffer index;
     private final long timeToLiveMs;
-    private final LongSupplier streamTimeMs;
+    private final TaskTime.StoreTime time;
 
     ExpiringKeyValueStore(
             KeyValueBuffer entries,
@@ -20,11 +19,12 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
             StoreCodec<K> keys,
             StoreCodec<V> values,
             long timeToLiveMs,
-            LongSupplier streamTimeMs) {
-        super(entries, keys, values);
+            TaskTime.StoreTime time,
+            AccessScope access) {
+        super(entries, keys, values, access);
         this.index = index;
         this.timeToLiveMs = timeToLiveMs;
-        this.streamTimeMs = streamTimeMs;
+        this.time = time;
     }
 
     /** Removes a due index entry, and its key unless that was written again. */
@@ -43,8 +43,13 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
     }
 
     @Override
+    void beginRead() {
+        time.beginRead();
+    }
+
+    @Override
     boolean isLive(byte[] stored) {
-        return streamTimeMs.getAsLong() < TimePrefix.getTimeMs(stored);
+        return time.getTimeMs() < TimePrefix.getTimeMs(stored);
     }
 
     @Override
@@ -54,7 +59,8 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
 
     @Override
     void writeValue(byte[] key, byte[] value) {
-        long expiryMs = streamTimeMs.getAsLong() + timeToLiveMs;
+        time.beginWrite();
+        long expiryMs = time.getStampMs() + timeToLiveMs;
         if (entries.get(key) == null) {
             index.put(TimePrefix.prepend(expiryMs, key), NO_VALUE);
         }

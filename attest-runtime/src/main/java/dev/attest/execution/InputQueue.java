@@ -3,7 +3,6 @@ package dev.attest.execution;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.LogReader;
-import dev.attest.log.OffsetRange;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Stall;
@@ -72,8 +71,8 @@ final class InputQueue implements AutoCloseable {
         return Math.max(batchEnd.offset(), cursor.getEndOffset());
     }
 
-    Request<OffsetRange> requestOffsets() {
-        return context.offsetLookup().apply(partition);
+    Request<Long> requestEndOffset(byte @Nullable [] barrierValue) {
+        return context.queries().requestEndOffset(partition, barrierValue);
     }
 
     long getFirstTimestampMs() {

@@ -11,7 +11,9 @@ import dev.attest.program.FailurePolicy.Removal;
 import dev.attest.program.InterruptedStoreException;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
+import dev.attest.runtime.Request;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -32,6 +34,7 @@ final class InputRunner<K, V> {
     private final Application.InputBinding<K, V> binding;
     private final String topic;
     private final InputQueue queue;
+    private final InputChecks checks;
     private final TaskScope scope;
     private final @Nullable DeadLetters deadLetters;
     /** For each of the queue's first records, its {@link InputRecord}, {@link Removal} or {@link Throwable}. */
@@ -50,11 +53,13 @@ final class InputRunner<K, V> {
             Application.InputBinding<K, V> binding,
             String topic,
             InputQueue queue,
+            InputChecks checks,
             TaskScope scope,
             @Nullable DeadLetters deadLetters) {
         this.binding = binding;
         this.topic = topic;
         this.queue = queue;
+        this.checks = checks;
         this.scope = scope;
         this.deadLetters = deadLetters;
     }
@@ -65,6 +70,22 @@ final class InputRunner<K, V> {
 
     InputMode getMode() {
         return binding.mode();
+    }
+
+    InputChecks getChecks() {
+        return checks;
+    }
+
+    Request<Long> requestEndOffset() {
+        Processor<K, V> current = getProcessor();
+        return queue.requestEndOffset(scope.callReadOnly(
+                        () -> Optional.ofNullable(current.createBarrier()), () -> "createBarrier() of topic " + topic)
+                .orElse(null));
+    }
+
+    /** Makes the next {@link #processFirst} start again at the first record of the queue. */
+    void discardPreparedRecords() {
+        prepared.clear();
     }
 
     InputQueue getQueue() {

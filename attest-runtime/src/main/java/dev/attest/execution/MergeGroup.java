@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.api.InputMode;
+import dev.attest.runtime.Stall;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class MergeGroup {
     private final InputRunner<?, ?>[] inputs;
     private final PriorityGate[] gates;
+    private @Nullable PendingAnswerException wait;
+    private long waitStartMs;
 
     private MergeGroup(List<InputRunner<?, ?>> inputs, List<InputRunner<?, ?>> allInputs) {
         this.inputs = inputs.toArray(InputRunner<?, ?>[]::new);
@@ -52,6 +55,28 @@ final class MergeGroup {
             }
         }
         return earliest != null && pollGates(earliest) ? earliest : null;
+    }
+
+    void beginWait(PendingAnswerException cause, long nowMs) {
+        wait = cause;
+        waitStartMs = nowMs;
+    }
+
+    /** Returns whether the group waits for no answer. */
+    boolean pollWait(TaskScope scope) {
+        if (wait != null && wait.pollAnswer()) {
+            scope.resumeStep(wait);
+            wait = null;
+        }
+        return wait == null;
+    }
+
+    @Nullable
+    Stall findStall(long nowMs) {
+        return wait == null
+                ? null
+                : new Stall(
+                        Stall.Cause.INPUT_UNREACHABLE, "a record waits for " + wait.getMessage(), nowMs - waitStartMs);
     }
 
     private boolean pollGates(InputRunner<?, ?> input) {

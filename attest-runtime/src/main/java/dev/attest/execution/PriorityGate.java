@@ -1,9 +1,6 @@
 package dev.attest.execution;
 
 import dev.attest.api.InputMode;
-import dev.attest.log.OffsetRange;
-import dev.attest.runtime.Request;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the records of one input behind the earlier records of an {@link InputMode#PRIORITY} input. The end offset in a
@@ -13,13 +10,13 @@ final class PriorityGate {
     private final InputRunner<?, ?> priorityInput;
     private final InputRunner<?, ?> gatedInput;
 
-    private @Nullable Request<OffsetRange> lookup;
-    /** The records of {@link #gatedInput} below this offset were written before {@link #lookup} started. */
-    private long coveredEndOffset;
+    private final CoveringRequest<Long> endOffset;
 
     PriorityGate(InputRunner<?, ?> priorityInput, InputRunner<?, ?> gatedInput) {
         this.priorityInput = priorityInput;
         this.gatedInput = gatedInput;
+        endOffset = new CoveringRequest<>(
+                gatedInput.getQueue(), "the end of topic " + priorityInput.getTopic(), priorityInput::requestEndOffset);
     }
 
     /** Returns whether the first record of {@code input}, whose queue is not empty, may be processed now. */
@@ -27,14 +24,9 @@ final class PriorityGate {
         if (!input.equals(gatedInput) || !priorityInput.hasPriority()) {
             return true;
         }
-        if (lookup == null || input.getQueue().getFirstOffset() >= coveredEndOffset) {
-            coveredEndOffset = input.getQueue().getEndOffset();
-            lookup = priorityInput.getQueue().requestOffsets();
-        }
+        long end = endOffset.requireAnswer();
         // Batches without records move the position but cause no further step.
         priorityInput.getQueue().fill();
-        return lookup.poll()
-                && priorityInput.getQueue().getPosition().offset()
-                        >= lookup.getResult().end();
+        return Math.max(0, priorityInput.getQueue().getPosition().offset()) >= end;
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.program.InterruptedStoreException;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ final class RecordTransaction {
     /** The heap that one pending write needs besides its content. */
     private static final int WRITE_OVERHEAD_BYTES = 64;
 
+    private final AccessScope access = new AccessScope();
+    private @Nullable RuntimeException callInterruption;
     private Participant[] participants = new Participant[4];
     private int participantCount;
     private boolean isOpen;
@@ -33,7 +36,27 @@ final class RecordTransaction {
     @Nullable
     VirtualMachineError storeInterruption;
 
+    AccessScope getAccess() {
+        return access;
+    }
+
+    /** Returns {@code cause}, with which the current call fails even if user code catches it. */
+    RuntimeException interruptCall(RuntimeException cause) {
+        callInterruption = cause;
+        return cause;
+    }
+
+    /** Calls {@code action} for user code, which cannot swallow its {@link PendingAnswerException}. */
+    <T> T callInterruptibly(Supplier<T> action) {
+        try {
+            return action.get();
+        } catch (PendingAnswerException e) {
+            throw interruptCall(e);
+        }
+    }
+
     void begin() {
+        access.endCall();
         isOpen = true;
         writtenBytes = 0;
     }
@@ -83,9 +106,13 @@ final class RecordTransaction {
         if (storeInterruption != null) {
             throw storeInterruption;
         }
+        if (callInterruption != null) {
+            throw callInterruption;
+        }
     }
 
     void commit() {
+        access.endCall();
         rethrowStoreFailure();
         for (int index = 0; index < participantCount; index++) {
             participants[index].applyWrites();
@@ -94,14 +121,23 @@ final class RecordTransaction {
         isOpen = false;
     }
 
-    /** Discards the writes of a call that threw {@code cause}. Returns the failure to report, or throws that of the store. */
+    /** Discards the writes of a call that threw {@code cause}. Returns the failure to report, or throws that of the store or a {@link PendingAnswerException}. */
     Throwable abort(Throwable cause) {
         discardWrites();
         rethrowStoreFailure();
-        return storeInterruption == null ? cause : new InterruptedStoreException(storeInterruption);
+        if (storeInterruption != null) {
+            return new InterruptedStoreException(storeInterruption);
+        }
+        Throwable failure = callInterruption == null ? cause : callInterruption;
+        callInterruption = null;
+        if (failure instanceof PendingAnswerException pending) {
+            throw pending;
+        }
+        return failure;
     }
 
     void discardWrites() {
+        access.endCall();
         for (int index = 0; index < participantCount; index++) {
             participants[index].discardWrites();
         }

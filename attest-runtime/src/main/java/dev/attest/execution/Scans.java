@@ -37,16 +37,26 @@ final class Scans {
         return null;
     }
 
-    /** Reads the range in pages of increasing size, so that a consumer that stops early reads little. */
-    static Stream<Map.Entry<byte[], byte[]>> streamRange(KeyValueReader store, byte[] from, byte @Nullable [] to) {
+    /** Reads the range in pages of increasing size, so that a consumer that stops early reads little. Each step first runs {@code accessCheck}. */
+    static Stream<Map.Entry<byte[], byte[]>> streamRange(
+            KeyValueReader store, byte[] from, byte @Nullable [] to, Runnable accessCheck) {
+        boolean isEmpty = to != null && Arrays.compareUnsigned(from, to) >= 0;
         var entries =
                 new Spliterators.AbstractSpliterator<Map.Entry<byte[], byte[]>>(Long.MAX_VALUE, Spliterator.ORDERED) {
-                    private List<Map.Entry<byte[], byte[]>> page = store.scan(from, to, FIRST_PAGE_SIZE);
+                    private List<Map.Entry<byte[], byte[]>> page =
+                            isEmpty ? List.of() : store.scan(from, to, FIRST_PAGE_SIZE);
                     private int pageSize = FIRST_PAGE_SIZE;
                     private int index;
 
+                    /** Keeps a parallel stream on the calling thread. */
+                    @Override
+                    public @Nullable Spliterator<Map.Entry<byte[], byte[]>> trySplit() {
+                        return null;
+                    }
+
                     @Override
                     public boolean tryAdvance(Consumer<? super Map.Entry<byte[], byte[]>> action) {
+                        accessCheck.run();
                         if (index == pageSize) {
                             pageSize = Math.min(4 * pageSize, MAX_PAGE_SIZE);
                             page = store.scan(getSuccessor(page.get(index - 1).getKey()), to, pageSize);

@@ -13,6 +13,7 @@ import dev.attest.program.RecordId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Fires timers, closes windows and expires entries, one at a time and in the order of their times. */
@@ -22,7 +23,8 @@ final class Scheduler {
     }
 
     /** @param timestampOffsetMs what is added to an entry's due time to give the timestamp of its outputs */
-    private record Schedule(String storeName, DueQueue queue, long timestampOffsetMs, Action action) {}
+    private record Schedule(
+            String storeName, DueQueue queue, LongSupplier timeMs, long timestampOffsetMs, Action action) {}
 
     private final TaskScope scope;
     private final List<Schedule> schedules = new ArrayList<>();
@@ -41,18 +43,20 @@ final class Scheduler {
         application.windows().forEach(binding -> factories.add(prepareWindows(binding)));
     }
 
-    /** Runs the earliest entry that stream time has reached, and returns whether there was one. */
+    /** Runs the earliest entry that is due, and returns whether there was one. */
     boolean runNextDue() {
         while (schedules.size() < factories.size()) {
             schedules.add(factories.get(schedules.size()).get());
         }
         Schedule earliest = null;
         byte[] earliestKey = null;
-        long limitMs = scope.getStreamTimeMs();
+        long limitMs = Long.MAX_VALUE;
         for (int index = 0; index < schedules.size(); index++) {
             Schedule schedule = schedules.get(index);
             byte[] key = schedule.queue().peekKey();
-            if (key != null && TimePrefix.getTimeMs(key) <= limitMs) {
+            if (key != null
+                    && TimePrefix.getTimeMs(key)
+                            <= Math.min(limitMs, schedule.timeMs().getAsLong())) {
                 earliest = schedule;
                 earliestKey = key;
                 limitMs = TimePrefix.getTimeMs(key) - 1;
@@ -109,6 +113,7 @@ final class Scheduler {
         return () -> new Schedule(
                 StoreLayout.getExpiryIndexName(spec),
                 queue,
+                scope.getTime().getStoreTime(spec.name())::getTimeMs,
                 0,
                 scope.getStores().openExpiringStore(spec, timeToLive)::expireEntry);
     }
@@ -119,7 +124,12 @@ final class Scheduler {
         return () -> {
             TypedTimers<K> timers = scope.getStores().openTimers(binding.spec());
             TimerHandler<K> handler = scope.callFactory(binding.factory(), subject);
-            return new Schedule(StoreLayout.getName(binding.spec()), queue, 0, key -> timers.fireTimer(key, handler));
+            return new Schedule(
+                    StoreLayout.getName(binding.spec()),
+                    queue,
+                    scope::getStreamTimeMs,
+                    0,
+                    key -> timers.fireTimer(key, handler));
         };
     }
 
@@ -133,6 +143,7 @@ final class Scheduler {
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     queue,
+                    scope::getStreamTimeMs,
                     timestampOffsetMs,
                     key -> windows.closeWindow(key, handler));
         };

@@ -4,19 +4,22 @@ import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serializer;
 
-/** A Serde bound to one store. */
+/** A Serde bound to one store. Every access by key starts with {@link #encode}, which therefore checks the scope. */
 final class StoreCodec<T> {
     private final String topic;
+    private final AccessScope access;
     private final Serializer<T> serializer;
     private final Deserializer<T> deserializer;
 
-    StoreCodec(String topic, Serde<T> serde) {
+    StoreCodec(String topic, Serde<T> serde, AccessScope access) {
+        this.access = access;
         this.topic = topic;
         serializer = serde.serializer();
         deserializer = serde.deserializer();
     }
 
     byte[] encode(T object) {
+        access.checkAccess();
         byte[] bytes = serializer.serialize(topic, object);
         if (bytes == null) {
             throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");

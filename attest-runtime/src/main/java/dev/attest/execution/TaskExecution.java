@@ -1,7 +1,6 @@
 package dev.attest.execution;
 
 import dev.attest.api.Application;
-import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what one task does next: a due timer or the next record of an input, in slices of bounded work. */
 final class TaskExecution implements Execution {
-    private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
+
     /** The work of a slice, in units of one small record or one timer. */
     private static final int SLICE_UNITS = 512;
 
@@ -45,8 +44,6 @@ final class TaskExecution implements Execution {
     private InputProgress drainedProgress;
     private boolean hasUndrainedWork;
     private long processedCount;
-    /** The latest plausible timestamp, as of a clock reading in the current call of {@link #processInput}. */
-    private long timestampLimitMs;
 
     TaskExecution(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
         this.application = application;
@@ -60,9 +57,14 @@ final class TaskExecution implements Execution {
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             String topic = binding.topic().resolveName(topics.applicationId());
-            inputs.add(new InputRunner<>(binding, topic, new InputQueue(topic, context), scope, deadLetters));
+            InputQueue queue = new InputQueue(topic, context);
+            var checks =
+                    new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());
+            inputs.add(new InputRunner<>(binding, topic, queue, checks, scope, deadLetters));
         }
         groups = MergeGroup.createGroups(inputs);
+        // Starts the first reading of the brokers' clock together with the first fetch.
+        var unused = context.queries().getBrokerTimeLowerBoundMs();
     }
 
     @Override
@@ -71,12 +73,26 @@ final class TaskExecution implements Execution {
         if (scheduler == null) {
             scheduler = new Scheduler(application, scope);
         }
-        timestampLimitMs = 0;
-        boolean hasWorked = false;
-        for (MergeGroup group : groups) {
-            hasWorked |= processSlice(group, scheduler);
+        scope.getAccess().enter();
+        try {
+            StatePartitionCheck partitionCheck = scope.findPartitionCheck();
+            boolean hasWorked = partitionCheck != null && partitionCheck.scanSlice();
+            for (InputRunner<?, ?> input : inputs) {
+                input.getChecks().resetTimestampLimit();
+            }
+            for (MergeGroup group : groups) {
+                hasWorked |= group.pollWait(scope) && processSlice(group, scheduler);
+            }
+            return hasWorked;
+        } finally {
+            scope.getAccess().exit();
         }
-        return hasWorked;
+    }
+
+    @Override
+    public boolean checksPartitioning() {
+        StatePartitionCheck partitionCheck = scope.findPartitionCheck();
+        return partitionCheck != null && partitionCheck.isEnforced();
     }
 
     @Override
@@ -107,12 +123,16 @@ final class TaskExecution implements Execution {
     public @Nullable Stall findInputStall(long nowMs) {
         Stall longest = null;
         for (InputRunner<?, ?> input : inputs) {
-            Stall stall = input.getQueue().findStall(nowMs);
-            if (stall != null && (longest == null || stall.durationMs() > longest.durationMs())) {
-                longest = stall;
-            }
+            longest = selectLonger(longest, input.getQueue().findStall(nowMs));
+        }
+        for (MergeGroup group : groups) {
+            longest = selectLonger(longest, group.findStall(nowMs));
         }
         return longest;
+    }
+
+    private static @Nullable Stall selectLonger(@Nullable Stall first, @Nullable Stall second) {
+        return first == null || (second != null && second.durationMs() > first.durationMs()) ? second : first;
     }
 
     @Override
@@ -171,7 +191,7 @@ final class TaskExecution implements Execution {
         long units = 0;
         long nextClockRead = 1;
         while (units < SLICE_UNITS) {
-            long stepUnits = dueWork.runNextDue() ? 1 : processNextRecord(group, dueWork);
+            long stepUnits = runStep(group, dueWork);
             if (stepUnits == 0) {
                 break;
             }
@@ -189,6 +209,17 @@ final class TaskExecution implements Execution {
         return units > 0;
     }
 
+    private long runStep(MergeGroup group, Scheduler dueWork) {
+        try {
+            return dueWork.runNextDue() ? 1 : processNextRecord(group, dueWork);
+        } catch (PendingAnswerException e) {
+            group.beginWait(e, clock.getMonotonicMs());
+            return 0;
+        } finally {
+            scope.endStep();
+        }
+    }
+
     /** Processes the group's next record, or first what its timestamp makes due. Returns the units of work done. */
     private long processNextRecord(MergeGroup group, Scheduler dueWork) {
         InputRunner<?, ?> input = group.selectInput();
@@ -196,31 +227,24 @@ final class TaskExecution implements Execution {
             return 0;
         }
         InputQueue queue = input.getQueue();
-        long timestampMs = queue.getFirstTimestampMs();
+
         int valueBytes = queue.getRecords().getValueLength(queue.getFirstIndex());
         long previousTimeMs = scope.getStreamTimeMs();
-        if (timestampMs > previousTimeMs && input.getMode() != InputMode.UNTIMED && isPlausible(timestampMs)) {
-            scope.setStreamTimeMs(timestampMs);
-            if (dueWork.runNextDue()) {
-                return 1;
-            }
+        input.getChecks().beginFirstRecord();
+        if (scope.getStreamTimeMs() > previousTimeMs && dueWork.runNextDue()) {
+            return 1;
         }
+        scope.beginRecord(input.getChecks());
         boolean isRemoved;
         try {
             isRemoved = input.processFirst();
-        } catch (ProcessingException e) {
-            scope.setStreamTimeMs(previousTimeMs);
+        } catch (ProcessingException | PendingAnswerException e) {
+            input.discardPreparedRecords();
+            scope.getTime().setStreamTimeMs(previousTimeMs);
             throw e;
         }
         processedCount++;
         return isRemoved ? SLICE_UNITS : 1L + valueBytes / VALUE_BYTES_PER_UNIT;
-    }
-
-    private boolean isPlausible(long timestampMs) {
-        if (timestampMs > timestampLimitMs) {
-            timestampLimitMs = clock.getEpochMs() + MAX_CLOCK_SKEW_MS;
-        }
-        return timestampMs <= timestampLimitMs;
     }
 
     /** Positions of topics that are no longer inputs are kept, so that adding one back repeats no record. */
@@ -232,6 +256,13 @@ final class TaskExecution implements Execution {
                 positions.put(input.getTopic(), position);
             }
         }
-        return new InputProgress(Collections.unmodifiableSortedMap(positions), scope.getStreamTimeMs());
+        SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
+        scope.prepareSeal(attributes);
+        inputs.forEach(input -> input.getChecks().saveAttributes(attributes));
+        return new InputProgress(
+                Collections.unmodifiableSortedMap(positions),
+                scope.getStreamTimeMs(),
+                drainedProgress.topicIds(),
+                Collections.unmodifiableSortedMap(attributes));
     }
 }

@@ -4,7 +4,9 @@ import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Output;
+import dev.attest.api.PartitionCheck;
 import dev.attest.api.Partitioning;
+import dev.attest.api.StoreSpec;
 import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Timers;
@@ -17,6 +19,7 @@ import dev.attest.log.Topics;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
+import dev.attest.runtime.Request;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskContext} of one execution: its stream time, and its stores and outputs under one transaction. */
 final class TaskScope implements TaskContext {
@@ -37,7 +41,12 @@ final class TaskScope implements TaskContext {
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final TypedStores stores;
-    private long streamTimeMs;
+    private final TaskTime time;
+    private final @Nullable StatePartitionCheck partitionCheck;
+    private @Nullable InputChecks currentInput;
+    private @Nullable Request<Long> brokerTimeRequest;
+    private @Nullable PendingAnswerException brokerTimeWait;
+    private @Nullable PendingAnswerException answeredWait;
     private FailurePolicy failurePolicy = FailurePolicy.WITHOUT_RETRIES;
 
     TaskScope(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
@@ -45,8 +54,15 @@ final class TaskScope implements TaskContext {
         this.context = context;
         applicationId = topics.applicationId();
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
-        streamTimeMs = context.progress().streamTimeMs();
-        stores = new TypedStores(applicationId, definitions, this::getEntries, this::getStreamTimeMs);
+        time = new TaskTime(context.progress());
+        stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
+        partitionCheck = application.partitionCheck() == null
+                ? null
+                : new StatePartitionCheck(
+                        application.partitionCheck(),
+                        this,
+                        taskCount,
+                        context.progress().attributes());
     }
 
     @Override
@@ -56,7 +72,20 @@ final class TaskScope implements TaskContext {
 
     @Override
     public long getStreamTimeMs() {
-        return streamTimeMs;
+        return time.getStreamTimeMs();
+    }
+
+    @Override
+    public long getWriteTimeMs() {
+        return time.getWriteTimeMs();
+    }
+
+    @Override
+    public PartitionCheck getPartitionCheck() {
+        if (partitionCheck == null) {
+            throw new IllegalArgumentException("the application does not call checkPartitioning()");
+        }
+        return partitionCheck;
     }
 
     @Override
@@ -84,7 +113,7 @@ final class TaskScope implements TaskContext {
                 stores.bind(spec, spec.keySerde()),
                 stores.bind(spec, spec.memberSerde()),
                 definition.windowSeconds(),
-                this::getStreamTimeMs);
+                time.getStoreTime(spec.name()));
     }
 
     @Override
@@ -97,8 +126,74 @@ final class TaskScope implements TaskContext {
         return stores.openWindowStore(spec);
     }
 
-    void setStreamTimeMs(long timeMs) {
-        streamTimeMs = timeMs;
+    TaskTime getTime() {
+        return time;
+    }
+
+    AccessScope getAccess() {
+        return transaction.getAccess();
+    }
+
+    int getTaskCount() {
+        return taskCount;
+    }
+
+    @Nullable
+    StatePartitionCheck findPartitionCheck() {
+        return partitionCheck;
+    }
+
+    void beginRecord(InputChecks input) {
+        currentInput = input;
+    }
+
+    /** Marks the next step as the repetition of one that {@code wait} has ended. */
+    void resumeStep(PendingAnswerException wait) {
+        answeredWait = wait;
+    }
+
+    /** Follows each record and each due entry, whatever its outcome. */
+    void endStep() {
+        currentInput = null;
+        answeredWait = null;
+        time.endRecord();
+    }
+
+    CoveringRequest<Boolean> getPartitionCountConfirmation() {
+        return Objects.requireNonNull(currentInput, "only a processor can check a key's partition")
+                .getPartitionCountConfirmation();
+    }
+
+    /** Returns an earlier reading of the brokers' clock if that has reached {@code sufficientMs}, and else a new one. */
+    long readBrokerTimeMs(long sufficientMs) {
+        long lowerBoundMs = context.queries().getBrokerTimeLowerBoundMs();
+        if (lowerBoundMs >= sufficientMs) {
+            return lowerBoundMs;
+        }
+        if (brokerTimeRequest != null && answeredWait != null && answeredWait.equals(brokerTimeWait)) {
+            return brokerTimeRequest.getResult();
+        }
+        if (brokerTimeWait == null || brokerTimeWait.pollAnswer()) {
+            brokerTimeRequest = context.queries().requestBrokerTimeMs();
+            brokerTimeWait = new PendingAnswerException("the brokers' clock", brokerTimeRequest::poll);
+        }
+        throw transaction.interruptCall(brokerTimeWait);
+    }
+
+    /** Passes each windowed set's own time to the write buffer, and stores what the next execution needs. */
+    void prepareSeal(Map<String, String> attributes) {
+        for (StoreSpec store : application.stores()) {
+            TaskTime.StoreTime storeTime = time.getStoreTime(store.name());
+            if (store instanceof WindowedSetSpec<?, ?> && storeTime.isOwn()) {
+                context.state().setExpiryTimeMs(store.name(), storeTime.getTimeMs());
+            }
+        }
+        time.saveAttributes(attributes);
+        // Keys that get state without the check would be missing from its evidence.
+        attributes.remove(StatePartitionCheck.ATTRIBUTE_NAME);
+        if (partitionCheck != null) {
+            partitionCheck.saveAttributes(attributes);
+        }
     }
 
     FailurePolicy getFailurePolicy() {
@@ -122,7 +217,7 @@ final class TaskScope implements TaskContext {
     }
 
     Destination createDestination(String topic, Partitioning partitioning) {
-        return new Destination(topic, partitioning, context, taskCount);
+        return new Destination(topic, partitioning, context, taskCount, this);
     }
 
     /** Routes all writes to the store {@code name} through a new queue. Must precede every other use of that store. */

@@ -2,7 +2,6 @@ package dev.attest.execution;
 
 import dev.attest.api.KeyValueStore;
 import dev.attest.store.KeyValueBuffer;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +11,10 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     final KeyValueBuffer entries;
     private final StoreCodec<K> keys;
     private final StoreCodec<V> values;
+    private final AccessScope access;
 
-    TypedKeyValueStore(KeyValueBuffer entries, StoreCodec<K> keys, StoreCodec<V> values) {
+    TypedKeyValueStore(KeyValueBuffer entries, StoreCodec<K> keys, StoreCodec<V> values, AccessScope access) {
+        this.access = access;
         this.entries = entries;
         this.keys = keys;
         this.values = values;
@@ -22,6 +23,7 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     @Override
     public final @Nullable V get(K key) {
         byte[] stored = entries.get(keys.encode(key));
+        beginRead();
         return stored == null || !isLive(stored) ? null : values.decode(extractValue(stored));
     }
 
@@ -55,6 +57,8 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
         entries.delete(keys.encode(key));
     }
 
+    void beginRead() {}
+
     boolean isLive(byte[] stored) {
         return true;
     }
@@ -69,10 +73,9 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     }
 
     private Stream<Map.Entry<K, V>> scanRange(byte[] from, byte @Nullable [] to) {
-        if (to != null && Arrays.compareUnsigned(from, to) >= 0) {
-            return Stream.empty();
-        }
-        return Scans.streamRange(entries, from, to)
+        Runnable accessCheck = access.createCallCheck();
+        beginRead();
+        return Scans.streamRange(entries, from, to, accessCheck)
                 .filter(entry -> isLive(entry.getValue()))
                 .map(entry -> Map.entry(
                         keys.decode(entry.getKey().clone()),

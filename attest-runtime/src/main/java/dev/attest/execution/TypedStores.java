@@ -9,7 +9,6 @@ import dev.attest.store.StoreDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.serialization.Serde;
 
 /** Creates the typed views of a task's stores, for user code that processes input or reads committed state. */
@@ -17,17 +16,20 @@ final class TypedStores {
     private final String applicationId;
     private final List<StoreDefinition> definitions;
     private final Function<String, KeyValueBuffer> keyValueStores;
-    private final LongSupplier streamTimeMs;
+    private final TaskTime time;
+    private final AccessScope access;
 
     TypedStores(
             String applicationId,
             List<StoreDefinition> definitions,
             Function<String, KeyValueBuffer> keyValueStores,
-            LongSupplier streamTimeMs) {
+            TaskTime time,
+            AccessScope access) {
         this.applicationId = applicationId;
         this.definitions = definitions;
         this.keyValueStores = keyValueStores;
-        this.streamTimeMs = streamTimeMs;
+        this.time = time;
+        this.access = access;
     }
 
     <K, V> TypedKeyValueStore<K, V> openKeyValueStore(KeyValueSpec<K, V> spec) {
@@ -36,7 +38,10 @@ final class TypedStores {
             return openExpiringStore(spec, timeToLive);
         }
         return new TypedKeyValueStore<>(
-                getEntries(StoreLayout.getName(spec)), bind(spec, spec.keySerde()), bind(spec, spec.valueSerde()));
+                getEntries(StoreLayout.getName(spec)),
+                bind(spec, spec.keySerde()),
+                bind(spec, spec.valueSerde()),
+                access);
     }
 
     <K, V> ExpiringKeyValueStore<K, V> openExpiringStore(KeyValueSpec<K, V> spec, Duration timeToLive) {
@@ -46,7 +51,8 @@ final class TypedStores {
                 bind(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 timeToLive.toMillis(),
-                streamTimeMs);
+                time.getStoreTime(spec.name()),
+                access);
     }
 
     <K> TypedTimers<K> openTimers(TimerSpec<K> spec) {
@@ -59,15 +65,16 @@ final class TypedStores {
                 bind(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 spec,
-                streamTimeMs);
+                time::getStreamTimeMs);
     }
 
     <T> StoreCodec<T> bind(StoreSpec spec, Serde<T> serde) {
-        return new StoreCodec<>(applicationId + "-" + spec.name(), serde);
+        return new StoreCodec<>(applicationId + "-" + spec.name(), serde, access);
     }
 
     /** Returns the declared definition, or throws {@link IllegalArgumentException}. */
     StoreDefinition getDefinition(String name, StoreDefinition.Kind kind) {
+        access.checkAccess();
         for (StoreDefinition definition : definitions) {
             if (definition.name().equals(name) && definition.kind() == kind) {
                 return definition;

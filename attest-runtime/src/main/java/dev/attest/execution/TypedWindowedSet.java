@@ -2,7 +2,6 @@ package dev.attest.execution;
 
 import dev.attest.api.WindowedSet;
 import dev.attest.store.WindowedSetBuffer;
-import java.util.function.LongSupplier;
 
 /** A {@link WindowedSet} over serialized pairs. */
 final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
@@ -10,24 +9,26 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
     private final StoreCodec<K> keys;
     private final StoreCodec<M> members;
     private final long windowSeconds;
-    private final LongSupplier streamTimeMs;
+    private final TaskTime.StoreTime time;
 
     TypedWindowedSet(
             WindowedSetBuffer pairs,
             StoreCodec<K> keys,
             StoreCodec<M> members,
             long windowSeconds,
-            LongSupplier streamTimeMs) {
+            TaskTime.StoreTime time) {
         this.pairs = pairs;
         this.keys = keys;
         this.members = members;
         this.windowSeconds = windowSeconds;
-        this.streamTimeMs = streamTimeMs;
+        this.time = time;
     }
 
     @Override
     public boolean contains(K key, M member) {
-        return pairs.contains(keys.encode(key), members.encode(member), streamTimeMs.getAsLong() / 1000);
+        byte[] keyBytes = keys.encode(key);
+        time.beginRead();
+        return pairs.contains(keyBytes, members.encode(member), time.getTimeMs() / 1000);
     }
 
     @Override
@@ -37,12 +38,12 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
 
     @Override
     public boolean add(K key, M member, long stampMs) {
-        long streamTimeSeconds = streamTimeMs.getAsLong() / 1000;
-        long stampSeconds = Math.min(Math.max(stampMs, 0) / 1000, streamTimeSeconds);
         byte[] keyBytes = keys.encode(key);
         byte[] memberBytes = members.encode(member);
-        if (streamTimeSeconds - stampSeconds > windowSeconds
-                || pairs.contains(keyBytes, memberBytes, streamTimeSeconds)) {
+        time.beginWrite();
+        long timeSeconds = time.getTimeMs() / 1000;
+        long stampSeconds = Math.min(Math.max(stampMs, 0), time.getStampMs()) / 1000;
+        if (timeSeconds - stampSeconds > windowSeconds || pairs.contains(keyBytes, memberBytes, timeSeconds)) {
             return false;
         }
         pairs.add(keyBytes, memberBytes, stampSeconds);

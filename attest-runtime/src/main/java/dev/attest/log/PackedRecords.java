@@ -76,7 +76,7 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
         return bytes == null ? 0 : bytes.length;
     }
 
-    /** A negative {@code timestampMs}, which Kafka cannot store, becomes the time of sending. */
+    /** A negative {@code timestampMs} means no timestamp. */
     public void addRecord(
             String topic,
             int partition,

@@ -29,7 +29,7 @@ public final class RecordSpan {
     private static final int CONTENT_OFFSET = 20;
     private static final int NULL_LENGTH = -1;
 
-    /** Receives one record. A negative {@code timestampMs} stands for the time of sending. */
+    /** Receives one record. A negative {@code timestampMs} means no timestamp. */
     public interface Visitor {
         void visitRecord(long timestampMs, byte[] array, int contentStart, int contentLength);
     }
@@ -101,10 +101,10 @@ public final class RecordSpan {
     void decodeRecords(List<ProducerRecord<byte[], byte[]>> target) {
         visitRecords((timestampMs, array, contentStart, contentLength) -> {
             ByteBuffer content = ByteBuffer.wrap(array, contentStart, contentLength);
-            target.add(new ProducerRecord<>(
+            target.add(ProducerRecords.createRecord(
                     partition.topic(),
                     partition.partition(),
-                    timestampMs < 0 ? null : timestampMs,
+                    timestampMs,
                     readField(content),
                     readField(content),
                     readHeaders(content)));

@@ -54,6 +54,9 @@ public interface Execution extends AutoCloseable {
     /** Returns whether every input has been fetched from, and has no lag. */
     boolean isCaughtUp();
 
+    /** Returns whether the task would detect a misrouted record. */
+    boolean checksPartitioning();
+
     /** Returns the number of records processed so far. */
     long getProcessedCount();
 

@@ -70,7 +70,7 @@ final class ActiveTask implements Participant {
                         context.monitor().getDescription(),
                         context.clock(),
                         host::wake,
-                        input -> context.requestOffsets(input, host)));
+                        context.queries().bind(host, /* isDryRun= */ false)));
         failures.prepareExecution();
         execution.setFailurePolicy(failures);
     }

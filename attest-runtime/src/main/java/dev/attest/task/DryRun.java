@@ -52,7 +52,7 @@ final class DryRun {
                 context.monitor().getDescription(),
                 context.clock(),
                 host::wake,
-                source -> context.requestOffsets(source, host)));
+                context.queries().bind(host, /* isDryRun= */ true)));
     }
 
     /** Processes input for one step, and returns whether the run is complete. It needs a record. */

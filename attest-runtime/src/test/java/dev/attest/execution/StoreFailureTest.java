@@ -15,6 +15,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.LogQueries;
 import dev.attest.runtime.Clock;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputPosition;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -36,6 +38,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,7 +97,19 @@ class StoreFailureTest {
                 .setDeadLetterTopic("dead-letters")
                 .build();
         Queue<Cursor.Batch> batches = new ArrayDeque<>(List.of(new Cursor.Batch(
-                List.of(new ConsumerRecord<>("input", 0, 0, new byte[1], new byte[1])), new InputPosition(1, 0))));
+                List.of(new ConsumerRecord<>(
+                        "input",
+                        0,
+                        0,
+                        0,
+                        TimestampType.CREATE_TIME,
+                        1,
+                        1,
+                        new byte[1],
+                        new byte[1],
+                        new RecordHeaders(),
+                        Optional.empty())),
+                new InputPosition(1, 0))));
         Cursor cursor = createFake(Cursor.class, Map.of("poll", batches::poll, "getEndOffset", () -> 1L));
         WriteBuffer buffer = createFake(
                 WriteBuffer.class,
@@ -110,9 +126,9 @@ class StoreFailureTest {
                         new LogDescription("cluster", new TreeMap<>(Map.of("input", topic, "dead-letters", topic))),
                         Clock.SYSTEM,
                         () -> {},
-                        unused -> {
-                            throw new UnsupportedOperationException("no input has priority");
-                        }));
+                        createFake(
+                                LogQueries.class,
+                                Map.of("getBrokerTimeLowerBoundMs", () -> 0L, "getPinnedPartitionCount", () -> 1))));
     }
 
     /** Every method without a result throws {@link #failure}. */

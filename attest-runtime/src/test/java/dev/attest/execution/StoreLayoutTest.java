@@ -7,12 +7,14 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
+import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -33,7 +35,11 @@ class StoreLayoutTest {
                 .build();
         List<String> writes = new ArrayList<>();
         TypedStores stores = new TypedStores(
-                "test", StoreLayout.listDefinitions(application), name -> new RecordingStore(name, writes), () -> 1);
+                "test",
+                StoreLayout.listDefinitions(application),
+                name -> new RecordingStore(name, writes),
+                new TaskTime(new InputProgress(new TreeMap<>(), 1)),
+                enterScope());
 
         stores.openKeyValueStore(table).put("k", "v");
         stores.openTimers(timers).schedule("k", 258);
@@ -68,5 +74,11 @@ class StoreLayoutTest {
         public void delete(byte[] key) {
             writes.add(name + " " + HexFormat.of().formatHex(key) + " deleted");
         }
+    }
+
+    private static AccessScope enterScope() {
+        AccessScope access = new AccessScope();
+        access.enter();
+        return access;
     }
 }

@@ -85,8 +85,8 @@ class PackedRecordsTest {
         Header[] headers =
                 random.nextBoolean() ? new Header[0] : new Header[] {new RecordHeader("é", createBytes(random))};
         packed.addRecord(topic, partition, timestampMs, key, value, headers);
-        return describeRecord(new ProducerRecord<>(
-                topic, partition, timestampMs < 0 ? null : timestampMs, key, value, List.of(headers)));
+        return describeRecord(
+                ProducerRecords.createRecord(topic, partition, timestampMs, key, value, List.of(headers)));
     }
 
     private static byte[] createBytes(SplittableRandom random) {

@@ -6,6 +6,7 @@ import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.log.ProducerRecords;
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -34,7 +34,7 @@ public final class TestDriver {
     /** The application ID, which prefixes the names of managed topics. */
     public static final String APPLICATION_ID = "test";
 
-    /** The worker's wall-clock time until {@link #setWallClock} changes it. */
+    /** The brokers' wall-clock time until {@link #setWallClock} changes it. */
     public static final Instant START_TIME = Instant.parse("2100-01-01T00:00:00Z");
 
     private static final int MAX_RECORD_BYTES = 1 << 20;
@@ -64,6 +64,7 @@ public final class TestDriver {
         }
         this.partitionCount = partitionCount;
         program = new ApplicationProgram(application, APPLICATION_ID);
+        cluster.setBrokerClocks(broker -> wallClockMs);
         cluster.createTopics(program.getTopics(), partitionCount, MAX_RECORD_BYTES);
         worker = startWorker();
     }
@@ -86,7 +87,7 @@ public final class TestDriver {
         Headers allHeaders = new RecordHeaders(headers);
         byte[] keyBytes = topic.keySerde().serializer().serialize(name, allHeaders, key);
         byte[] valueBytes = topic.valueSerde().serializer().serialize(name, allHeaders, value);
-        cluster.append(new ProducerRecord<>(name, partition, timestampMs, keyBytes, valueBytes, allHeaders));
+        cluster.append(ProducerRecords.createRecord(name, partition, timestampMs, keyBytes, valueBytes, allHeaders));
     }
 
     /**
@@ -133,7 +134,7 @@ public final class TestDriver {
     public <T> T readCommitted(int partition, Function<CommittedState, T> function) {
         processInput();
         CompletableFuture<T> result = worker.readCommitted(
-                partition, (reader, commit) -> function.apply(program.openCommittedState(reader, commit)));
+                partition, (reader, commit) -> program.readCommittedState(reader, commit, function));
         if (!scheduler.runUntil(result::isDone, TIMEOUT_MS)) {
             throw new IllegalStateException(
                     "task " + partition + " did not answer within " + TIMEOUT_MS + " ms of simulated time");
@@ -141,7 +142,7 @@ public final class TestDriver {
         return result.join();
     }
 
-    /** Sets the worker's wall clock. A record that is more than one hour ahead of it does not advance stream time. */
+    /** Sets the wall clock of the brokers and the worker. A record that is more than one hour ahead of it does not advance stream time. */
     public void setWallClock(Instant time) {
         wallClockMs = time.toEpochMilli();
     }

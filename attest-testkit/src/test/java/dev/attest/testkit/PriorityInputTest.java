@@ -76,6 +76,33 @@ class PriorityInputTest {
     }
 
     @Test
+    void offsetThatADeposedLeaderReportsLetsNoLookupOvertake() {
+        DriverWorker worker = startWorker(createProgram(() -> true));
+        scheduler.runFor(SETTLE_TIME_MS);
+        SimulatedPartition rows = cluster.getPartition(new TopicPartition(ROWS.name(), 0));
+        worker.getLog().freezeReportedOffsets(rows.getName());
+        rows.beginOutage();
+        appendRecord(ROWS, "key");
+        appendRecord(INPUT, "key");
+        assertThat(readResults()).isEmpty();
+        rows.endOutage();
+        assertThat(readResults()).containsExactly("found");
+    }
+
+    @Test
+    void deletionOfAnUnprocessedRowHaltsTheTask() {
+        ApplicationProgram program = createProgram(() -> false);
+        DriverWorker first = startWorker(program);
+        scheduler.runFor(SETTLE_TIME_MS);
+        first.kill();
+        appendRecord(ROWS, "key");
+        cluster.getPartition(new TopicPartition(ROWS.name(), 0)).deleteBefore(1);
+        DriverWorker second = startWorker(program);
+        scheduler.runFor(SETTLE_TIME_MS);
+        assertThatThrownBy(second::throwNextHalt).hasMessageContaining("rows-0");
+    }
+
+    @Test
     void exceptionFromHasPriorityHaltsTheTask() {
         TestDriver driver = new TestDriver(createApplication(() -> {
             throw new IllegalStateException("injected");
@@ -101,7 +128,14 @@ class PriorityInputTest {
                 .addInput(ROWS, InputMode.PRIORITY, task -> new Processor<String, String>() {
                     @Override
                     public void process(InputRecord<String, String> record) {
-                        task.getKeyValueStore(TABLE).put(record.requireKey(), "row");
+                        if (record.getKey() != null) {
+                            task.getKeyValueStore(TABLE).put(record.requireKey(), "row");
+                        }
+                    }
+
+                    @Override
+                    public byte[] createBarrier() {
+                        return new byte[0];
                     }
 
                     @Override

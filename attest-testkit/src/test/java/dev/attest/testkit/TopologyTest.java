@@ -63,6 +63,9 @@ class TopologyTest {
 
         driver.send(INPUT, "k", "", 5_000);
         assertThat(readLines(driver)).as("an idle table delays nothing").containsExactly("k=v2999@5000");
+
+        driver.send(INPUT, "k", "", 1_000);
+        assertThat(readLines(driver)).as("a late record sees the latest value").containsExactly("k=v2999@1000");
     }
 
     @Test

@@ -127,9 +127,14 @@ final class SmallCommitFill {
             store.setRole(CopyRole.OWNER);
             WriteBuffer buffer = store.openWriteBuffer(program.getStores());
             Execution execution = program.startExecution(new ExecutionContext(
-                    partition, buffer, InputProgress.INITIAL, input, description, Clock.SYSTEM, () -> {}, unused -> {
-                        throw new UnsupportedOperationException("no input has priority");
-                    }));
+                    partition,
+                    buffer,
+                    InputProgress.INITIAL,
+                    input,
+                    description,
+                    Clock.SYSTEM,
+                    () -> {},
+                    new LocalQueries(description)));
             UUID sessionId = UUID.randomUUID();
             while (input.fetchSlice(commitSize)) {
                 while (execution.processInput()) {}

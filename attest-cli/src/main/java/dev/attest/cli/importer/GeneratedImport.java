@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import dev.attest.api.Partitioner;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.harness.load.PaymentSource;
 import dev.attest.harness.load.Workload;

@@ -2,6 +2,7 @@ package dev.attest.cli.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.attest.api.Partitioner;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
@@ -87,6 +88,10 @@ public final class ImportCommand implements Callable<Integer> {
             }
         }
         Jobs.checkThreadCount(threadCount);
+        if (!Partitioner.HASHES.contains(partitioner)) {
+            throw new ConfigurationException(
+                    "--partitioner is " + partitioner + "; expected one of " + Partitioner.HASHES);
+        }
         if (isDryRun) {
             Jobs.runJobs(
                     files.stream()

@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import dev.attest.api.Partitioner;
 import dev.attest.payments.ImportBatch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import dev.attest.api.Partitioner;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.KafkaScope;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -63,7 +63,7 @@ final class PartitionerCheck {
         Function<Partitioner, Optional<ConsumerRecord<byte[], byte[]>>> findMisplaced = candidate -> sample.stream()
                 .filter(record -> candidate.selectPartition(record.key(), partitionCount) != record.partition())
                 .findFirst();
-        String remedy = Stream.of(Partitioner.values())
+        String remedy = Partitioner.HASHES.stream()
                 .filter(candidate -> findMisplaced.apply(candidate).isEmpty())
                 .map(candidate -> "use --partitioner " + candidate)
                 .findFirst()

@@ -93,7 +93,8 @@ public final class CheckCommand implements Callable<Integer> {
         CheckSettings settings = createSettings();
         connection.connectAdmin().close();
         try (Checker checker = Checker.start(settings)) {
-            CheckReport report = checker.checkAllInputs(idleTimeout);
+            CheckReport report =
+                    followDuration == null ? checker.checkAllInputs(idleTimeout) : checker.checkHistory(idleTimeout);
             if (followDuration != null) {
                 WaitRecorder waits = checker.startRecordingWaits(origin);
                 System.out.println("History checked; measuring waits.");
@@ -114,6 +115,7 @@ public final class CheckCommand implements Callable<Integer> {
         CheckSettings settings = new CheckSettings(connection.getBootstrapServers(), job.inputTopic, job.outputTopic)
                 .addClientProperties(connection.getClientProperties(KafkaScope.CONSUMER))
                 .setWindow(job.window)
+                .setPartitioner(job.partitioner.toString())
                 .setReaderCount(readerCount)
                 .setPartitionFilter(partition -> partition % shardCount == shardIndex);
         if (importedCount > 0) {

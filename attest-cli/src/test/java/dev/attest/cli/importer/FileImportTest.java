@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.api.Partitioner;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Total;
 import java.io.IOException;

@@ -2,11 +2,15 @@ package dev.attest.faults.simulation;
 
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
+import java.time.Duration;
 import java.util.List;
 
 /** One process's clock: it has its own origin and rate, and can jump. Its monotonic time only jumps forward. */
 final class SkewedClock implements Clock {
     private static final long MAX_LEAD_MS = 5;
+
+    /** By the slow clock, every timestamp of a workload is too far ahead; by the fast one, none is. */
+    private static final List<Integer> EPOCH_OFFSETS_DAYS = List.of(0, 0, -60, 400);
 
     private final Scheduler scheduler;
     private final long ratePercent;
@@ -20,6 +24,9 @@ final class SkewedClock implements Clock {
         ratePercent = scheduler.getRandom().nextLong(90, 111);
         tickProbability = scheduler.drawElement(List.of(0.0, 0.05, 0.5));
         monotonicOffsetMs = scheduler.getRandom().nextLong(-1_000_000_000, 1_000_000_000);
+        epochOffsetMs = Duration.ofDays(
+                        EPOCH_OFFSETS_DAYS.get(Math.floorMod(monotonicOffsetMs, EPOCH_OFFSETS_DAYS.size())))
+                .toMillis();
     }
 
     @Override

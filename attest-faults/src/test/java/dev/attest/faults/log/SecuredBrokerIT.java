@@ -124,6 +124,7 @@ class SecuredBrokerIT {
         try (PaymentsJob job =
                 new PaymentsJob(cluster, directory, "secured", 4, Duration.ofDays(7), Workload.DEFAULT)) {
             createAcls(readDocumentedAcls("secured", job.getInputTopic(), job.getOutputTopic()));
+            checkPartitionCountWithoutAlterAcl(job);
             ChildProcess worker = cluster.startProcess("worker", createCommand(job, clientSettings), Map.of());
             job.sendEvents(2_000);
             job.checkResults();
@@ -175,6 +176,23 @@ class SecuredBrokerIT {
                     assertThatThrownBy(() -> useEveryOperation(fixture, topics), "without %s", removed)
                             .hasMessageContaining("AuthorizationException");
                 }
+            }
+        }
+    }
+
+    private static void checkPartitionCountWithoutAlterAcl(PaymentsJob job) {
+        try (KafkaFixture fixture = new KafkaFixture(cluster.getBootstrapServers())) {
+            fixture.settings.putAll(clientSettings);
+            try (Log log = KafkaLog.connect(AttestConfig.of(fixture.settings), job.getApplicationId())) {
+                assertThat(fixture.waitFor(log.describeTopics(List.of(job.getInputTopic())))
+                                .topics())
+                        .hasSize(1);
+                await().atMost(Duration.ofMinutes(2))
+                        .ignoreExceptions()
+                        .until(() ->
+                                log.hasMorePartitions(job.getInputTopic(), 3).join()
+                                        && !log.hasMorePartitions(job.getInputTopic(), 4)
+                                                .join());
             }
         }
     }

@@ -90,7 +90,7 @@ public final class SimulatedConnection {
     }
 
     boolean isReachable(Route route) {
-        return !isOutboundBlocked && !isInboundBlocked && !isRouteDown.test(route);
+        return !isPaused && !isOutboundBlocked && !isInboundBlocked && !isRouteDown.test(route);
     }
 
     long getMaxLatencyMs() {

@@ -38,6 +38,7 @@ public final class SimulatedLog implements Log {
     private BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener = (record, offset) -> {};
     private Supplier<List<String>> unsafeSettings;
     private double failFastProbability;
+    private final Map<TopicPartition, OffsetRange> frozenOffsets = new HashMap<>();
 
     SimulatedLog(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -129,8 +130,17 @@ public final class SimulatedLog implements Log {
         return result;
     }
 
+    /** Makes {@link #getOffsets} keep reporting the present offsets of {@code partition}, as a deposed leader does. */
+    public void freezeReportedOffsets(TopicPartition partition) {
+        frozenOffsets.put(partition, cluster.getPartition(partition).getOffsets());
+    }
+
     @Override
     public CompletableFuture<OffsetRange> getOffsets(TopicPartition partition) {
+        OffsetRange frozen = frozenOffsets.get(partition);
+        if (frozen != null) {
+            return CompletableFuture.completedFuture(frozen);
+        }
         return connection.call(
                 new Route(Route.Kind.ADMIN, partition),
                 DELIVERY_TIMEOUT_MS,

@@ -85,7 +85,8 @@ final class PaymentsModel implements TaskModel {
     }
 
     private String processPayment(ConsumerRecord<byte[], byte[]> input) {
-        if (input.timestamp() < Scheduler.START_EPOCH_MS) {
+        boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() < Scheduler.START_EPOCH_MS;
+        if (isTimestampValid) {
             streamTimeMs = Math.max(streamTimeMs, input.timestamp());
         }
         Payment payment = payments.get(PaymentsWorkload.getIndex(input));
@@ -99,7 +100,10 @@ final class PaymentsModel implements TaskModel {
         if (!isDuplicate) {
             total = new Total(sum.longValue(), total.paymentCount() + 1);
             getTotals(payment.merchant()).put(currency, total);
-            stampsMs.put(new SeenId(payment.merchant(), payment.id()), streamTimeMs);
+            // Event time never reaches the brokers' clock, so any reading of it gives the same results.
+            stampsMs.put(
+                    new SeenId(payment.merchant(), payment.id()),
+                    isTimestampValid ? streamTimeMs : Scheduler.START_EPOCH_MS);
         }
         return "\"status\":\"" + (isDuplicate ? "duplicate" : "accepted") + "\",\"payment_id\":\"" + payment.id()
                 + "\",\"currency\":\"" + currency + "\",\"total_minor\":" + total.totalMinor() + ",\"payment_count\":"

@@ -3,6 +3,7 @@ package dev.attest.faults.simulation.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.log.ProducerRecords;
 import dev.attest.payments.Payments;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
-/** The payments job under retries, late and future timestamps, overflows and malformed values. */
+/** The payments job under retries, late, future and missing timestamps, overflows and malformed values. */
 public final class PaymentsWorkload implements Workload {
     /** One generated input. The record's only header is its index among the payments of its partition. */
     record Payment(String merchant, String id, long amountMinor, String currency, boolean isMalformed) {}
@@ -27,6 +28,8 @@ public final class PaymentsWorkload implements Workload {
     static final String INDEX_HEADER = "index";
 
     private static final String INPUT_TOPIC = "payments";
+    private static final List<Long> INVALID_TIMESTAMPS_MS =
+            List.of(-1L, Scheduler.START_EPOCH_MS + Duration.ofDays(365).toMillis());
     private static final List<String> CURRENCIES = List.of("EUR", "EUR", "EUR", "usd", "USD");
 
     private final Scheduler scheduler;
@@ -56,13 +59,13 @@ public final class PaymentsWorkload implements Workload {
         String value = "{\"payment_id\":\"" + payment.id() + "\",\"amount_minor\":" + payment.amountMinor()
                 + (payment.isMalformed() ? "" : ",\"currency\":\"" + payment.currency() + "\"}");
         long timestampMs = scheduler.drawChance(0.005)
-                ? Scheduler.START_EPOCH_MS + Duration.ofDays(365).toMillis()
+                ? INVALID_TIMESTAMPS_MS.get(payments.size() % 2)
                 : eventTimeMs - scheduler.drawLogUniform(2 * window.toMillis());
         Header index =
                 new RecordHeader(INDEX_HEADER, Integer.toString(payments.size()).getBytes(UTF_8));
         payments.add(payment);
         generatedIds.add(TraceableIds.removePadding(payment.id()));
-        return new ProducerRecord<>(
+        return ProducerRecords.createRecord(
                 INPUT_TOPIC,
                 partition,
                 timestampMs,

@@ -40,11 +40,11 @@ final class BatchEncoder {
 
     /**
      * Returns the batches of {@code spans}, which is not empty. Their sequence numbers start at 0. Only a batch of one
-     * record can exceed {@code maxBatchBytes}, compressed or not. {@code nowMs} replaces negative timestamps.
+     * record can exceed {@code maxBatchBytes}, compressed or not. A negative timestamp becomes -1.
      */
-    List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
+    List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes) {
         PartitionEncoder encoder =
-                new PartitionEncoder(spans.get(0).getPartition().topic(), producer, maxBatchBytes, nowMs);
+                new PartitionEncoder(spans.get(0).getPartition().topic(), producer, maxBatchBytes);
         spans.forEach(span -> span.visitRecords(encoder));
         encoder.sealBatch();
         return encoder.batches;
@@ -54,7 +54,7 @@ final class BatchEncoder {
         private final TopicCompressor compressor;
         private final ProducerEpoch producer;
         private final int maxBatchBytes;
-        private final long nowMs;
+
         private final List<Batch> batches = new ArrayList<>();
         private int baseSequence;
         private int recordCount;
@@ -69,11 +69,10 @@ final class BatchEncoder {
         /** The position in {@link #buffer} beyond which a record needs {@link #makeRoom}. */
         private int bufferLimit;
 
-        PartitionEncoder(String topic, ProducerEpoch producer, int maxBatchBytes, long nowMs) {
+        PartitionEncoder(String topic, ProducerEpoch producer, int maxBatchBytes) {
             compressor = compressorsByTopic.computeIfAbsent(topic, absent -> new TopicCompressor(compression));
             this.producer = producer;
             this.maxBatchBytes = maxBatchBytes;
-            this.nowMs = nowMs;
         }
 
         @Override
@@ -85,7 +84,7 @@ final class BatchEncoder {
             if (buffer.remaining() < maxRecordBytes) {
                 buffer = reserveBytes(buffer, maxRecordBytes);
             }
-            long timestampMs = recordTimestampMs < 0 ? nowMs : recordTimestampMs;
+            long timestampMs = Math.max(-1, recordTimestampMs);
             if (recordCount == 0) {
                 baseTimestampMs = timestampMs;
                 maxTimestampMs = timestampMs;

@@ -17,8 +17,6 @@ public final class DiscardingEncoder implements Consumer<PackedRecords> {
 
     @Override
     public void accept(PackedRecords records) {
-        records.groupByPartition()
-                .values()
-                .forEach(spans -> encoder.encodeBatches(spans, PRODUCER, MAX_BATCH_BYTES, 0));
+        records.groupByPartition().values().forEach(spans -> encoder.encodeBatches(spans, PRODUCER, MAX_BATCH_BYTES));
     }
 }

@@ -202,15 +202,14 @@ public final class TransactionalProducer implements AutoCloseable {
     }
 
     private Map<TopicPartition, PartitionWrite> encodeWrites(PackedRecords records, ProducerEpoch transaction) {
-        long nowMs = System.currentTimeMillis();
+
         Map<TopicPartition, PartitionWrite> writes = new LinkedHashMap<>();
         records.groupByPartition().forEach((partition, spans) -> {
             connections.addTopic(partition.topic());
             int maxBatchBytes = Math.min(
                     config.getInt(ProducerConfig.BATCH_SIZE_CONFIG), batchLimits.applyAsInt(partition.topic()));
             writes.put(
-                    partition,
-                    new PartitionWrite(partition, encoder.encodeBatches(spans, transaction, maxBatchBytes, nowMs)));
+                    partition, new PartitionWrite(partition, encoder.encodeBatches(spans, transaction, maxBatchBytes)));
         });
         return writes;
     }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Kafka's own decoder is the reference. */
 class BatchEncoderTest {
     private static final int MAX_BATCH_BYTES = 20_000;
-    private static final long NOW_MS = 1_234;
+
     private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
 
     private final Random random = new Random(1);
@@ -57,12 +57,12 @@ class BatchEncoderTest {
                     .mapToObj(i -> new RecordHeader("h\u00e9ader" + i, createBytes(8)))
                     .toArray(Header[]::new);
             packed.addRecord(PARTITION.topic(), PARTITION.partition(), timestampMs, key, value, headers);
-            expected.add(new SimpleRecord(timestampMs < 0 ? NOW_MS : timestampMs, key, value, headers));
+            expected.add(new SimpleRecord(timestampMs, key, value, headers));
         }
         List<SimpleRecord> decoded = new ArrayList<>();
         Set<String> codecs = new HashSet<>();
         for (BatchEncoder.Batch encoded : encoder.encodeBatches(
-                packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), maxBatchBytes, NOW_MS)) {
+                packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), maxBatchBytes)) {
             assertThat(encoded.records().batches()).hasSize(1);
             RecordBatch batch = encoded.records().batches().iterator().next();
             batch.ensureValid();

@@ -1,0 +1,49 @@
+package dev.attest.execution;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread and the period in which user code may use a task's stores. The stores share cursors and buffers without
+ * locks, so even a read from another thread can change what the task commits.
+ */
+final class AccessScope {
+    /** Not volatile: whichever value another thread reads, it is never that thread. */
+    private @Nullable Thread owner;
+
+    private long callIndex;
+
+    void enter() {
+        owner = Thread.currentThread();
+    }
+
+    void exit() {
+        owner = null;
+        endCall();
+    }
+
+    /** Invalidates the scans of the call of user code that has just ended. */
+    void endCall() {
+        callIndex++;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Threads are compared by identity.
+    void checkAccess() {
+        if (owner != Thread.currentThread()) {
+            throw new IllegalStateException(
+                    "stores, scans and outputs can be used only during the call of the processor,"
+                            + " handler or readCommitted function that they belong to, and only on its thread");
+        }
+    }
+
+    /** Returns a check that passes only on this thread and until the current call ends. */
+    Runnable createCallCheck() {
+        checkAccess();
+        long expectedIndex = callIndex;
+        return () -> {
+            checkAccess();
+            if (callIndex != expectedIndex) {
+                throw new IllegalStateException("a scan can be used only during the call that started it");
+            }
+        };
+    }
+}

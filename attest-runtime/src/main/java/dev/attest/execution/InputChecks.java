@@ -1,0 +1,95 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.LogQueries;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the timestamp and the key of an input's first record, with answers from Kafka where it needs them. */
+final class InputChecks {
+    private final InputQueue queue;
+    private final boolean isUntimed;
+    private final TaskTime time;
+    private final LogQueries queries;
+    private final CoveringRequest<Long> brokerTime;
+    private final CoveringRequest<Boolean> partitionCount;
+    private final @Nullable ResizeGate resizeGate;
+
+    /** Timestamps up to this are valid, as of an earlier reading of the brokers' clock. */
+    private long timestampLimitMs;
+
+    InputChecks(
+            Application application,
+            Application.InputBinding<?, ?> binding,
+            String topic,
+            InputQueue queue,
+            TaskTime time,
+            ExecutionContext context,
+            int taskCount) {
+        this.queue = queue;
+        this.time = time;
+        isUntimed = binding.mode() == InputMode.UNTIMED;
+        queries = context.queries();
+        brokerTime = new CoveringRequest<>(queue, "the brokers' clock", queries::requestBrokerTimeMs);
+        partitionCount = new CoveringRequest<>(
+                queue,
+                "a confirmation that topic " + topic + " still has " + taskCount + " partitions",
+                () -> context.queries().confirmPartitionCount(topic, taskCount));
+        boolean hasState = !(application.stores().isEmpty()
+                && application.timers().isEmpty()
+                && application.windows().isEmpty());
+        // No key moves to a lone partition 0, and the application writes its managed topics by their pinned count.
+        if (hasState
+                && application.partitionCheck() == null
+                && taskCount > 1
+                && !binding.topic().isManaged()) {
+            var evidence = new PartitionerEvidence("partitioner:" + topic, context.partition(), taskCount);
+            evidence.loadAttribute(context.progress().attributes());
+            resizeGate = new ResizeGate(queue, partitionCount, evidence);
+        } else {
+            resizeGate = null;
+        }
+    }
+
+    /**
+     * Sets the task's times for the first record of the queue.
+     *
+     * @throws PendingAnswerException before it changes any
+     */
+    void beginFirstRecord() {
+        if (resizeGate != null) {
+            resizeGate.checkFirstRecord();
+        }
+        long timestampMs = queue.getFirstTimestampMs();
+        if (timestampMs < 0 || (timestampMs > timestampLimitMs && isTooFarAhead(timestampMs))) {
+            time.beginRecordWithInvalidTimestamp(isUntimed, brokerTime.requireAnswer());
+        } else if (isUntimed) {
+            time.beginUntimedRecord(timestampMs);
+        } else if (timestampMs > time.getStreamTimeMs()) {
+            time.setStreamTimeMs(timestampMs);
+        }
+    }
+
+    /** Makes the next record use the latest reading of the brokers' clock, which can correct an earlier one. */
+    void resetTimestampLimit() {
+        timestampLimitMs = 0;
+    }
+
+    CoveringRequest<Boolean> getPartitionCountConfirmation() {
+        return partitionCount;
+    }
+
+    void saveAttributes(Map<String, String> attributes) {
+        if (resizeGate != null) {
+            resizeGate.saveAttributes(attributes);
+        }
+    }
+
+    /** A reading of any age can prove a timestamp valid. Only one that is newer than the record can prove it invalid. */
+    private boolean isTooFarAhead(long timestampMs) {
+        timestampLimitMs = queries.getBrokerTimeLowerBoundMs() + TaskTime.MAX_LEAD_MS;
+        return timestampMs > timestampLimitMs && timestampMs > brokerTime.requireAnswer() + TaskTime.MAX_LEAD_MS;
+    }
+}

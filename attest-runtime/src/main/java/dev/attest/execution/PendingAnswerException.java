@@ -1,0 +1,27 @@
+package dev.attest.execution;
+
+import dev.attest.runtime.Request;
+import java.util.function.BooleanSupplier;
+
+/** Ends a call of user code that needs an answer from Kafka. The call has no effect, and is repeated once that arrives. */
+final class PendingAnswerException extends RuntimeException {
+    private final transient BooleanSupplier isAnswered;
+
+    /** @param subject what the task waits for, for an operator */
+    PendingAnswerException(String subject, BooleanSupplier isAnswered) {
+        super(subject, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+        this.isAnswered = isAnswered;
+    }
+
+    /** Returns the result of {@code request}, or throws this exception if it has none yet. */
+    static <T> T requireAnswer(Request<T> request, String subject) {
+        if (!request.poll()) {
+            throw new PendingAnswerException(subject, request::poll);
+        }
+        return request.getResult();
+    }
+
+    boolean pollAnswer() {
+        return isAnswered.getAsBoolean();
+    }
+}

@@ -1,0 +1,120 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.PartitionCheck;
+import dev.attest.api.Partitioner;
+import dev.attest.api.TransientException;
+import dev.attest.store.KeyValueBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link PartitionCheck} of one execution. It learns from the keys that have state ({@code journal/partitioning.md}). */
+final class StatePartitionCheck implements PartitionCheck {
+    static final String ATTRIBUTE_NAME = "partitioner";
+    private static final int KEYS_PER_SLICE = 1_024;
+
+    private final Partitioner configured;
+    private final TaskScope scope;
+    private final int partitionCount;
+    private final PartitionerEvidence evidence;
+    private final KeyValueBuffer store;
+    private final UnaryOperator<byte[]> toInputKey;
+
+    /** The first key of {@link #store} that {@link #evidence} may lack, or null once it has all. */
+    private byte @Nullable [] scanStart;
+
+    <K> StatePartitionCheck(
+            Application.PartitionCheckBinding<K> binding,
+            TaskScope scope,
+            int partitionCount,
+            Map<String, String> attributes) {
+        configured = binding.partitioner();
+        this.scope = scope;
+        this.partitionCount = partitionCount;
+        evidence = new PartitionerEvidence(ATTRIBUTE_NAME, scope.getPartition(), partitionCount);
+        store = scope.getEntries(StoreLayout.getName(binding.store()));
+        StoreCodec<K> keys =
+                scope.getStores().bind(binding.store(), binding.store().keySerde());
+        toInputKey = storeKey -> binding.toInputKey().apply(keys.decode(storeKey.clone()));
+        scanStart = partitionCount == 1 || evidence.loadAttribute(attributes) ? null : Scans.FIRST_KEY;
+    }
+
+    /** Learns from a slice of the keys that had state before the check was declared. Returns whether more are left. */
+    boolean scanSlice() {
+        byte[] start = scanStart;
+        return start != null
+                && scope.callReadOnly(() -> scanFrom(start), () -> "reading the keys of the partition check");
+    }
+
+    private boolean scanFrom(byte[] start) {
+        List<Map.Entry<byte[], byte[]>> entries = store.scan(start, null, KEYS_PER_SLICE);
+        entries.forEach(entry -> evidence.addKey(toInputKey.apply(entry.getKey())));
+        scanStart = entries.size() < KEYS_PER_SLICE || evidence.isRefuted()
+                ? null
+                : Scans.getSuccessor(entries.get(KEYS_PER_SLICE - 1).getKey());
+        return scanStart != null;
+    }
+
+    /** Returns whether a misrouted record would be detected. */
+    boolean isEnforced() {
+        return partitionCount > 1 && configured != Partitioner.ANY && getPartitioner() != null;
+    }
+
+    @Override
+    public OptionalInt findExpectedPartition(byte[] key, Predicate<byte[]> hasState) {
+        scope.getAccess().checkAccess();
+        if (partitionCount == 1) {
+            return OptionalInt.empty();
+        }
+        if (scanStart != null && configured == Partitioner.LEARNED) {
+            throw scope.getTransaction()
+                    .interruptCall(new PendingAnswerException("the scan of the task's keys", () -> scanStart == null));
+        }
+        Partitioner partitioner = getPartitioner();
+        int expected = partitioner == null ? -1 : partitioner.selectPartition(key, partitionCount);
+        if (expected == scope.getPartition()) {
+            return OptionalInt.empty();
+        }
+        CoveringRequest<Boolean> confirmation = scope.getPartitionCountConfirmation();
+        if ((!isEnforced() && confirmation.hasAnswer()) || hasState.test(key)) {
+            return OptionalInt.empty();
+        }
+        // Added partitions may have moved the key here from the task that has its state.
+        scope.getTransaction().callInterruptibly(confirmation::requireAnswer);
+        if (isEnforced() && configured == Partitioner.LEARNED) {
+            throw scope.getTransaction()
+                    .interruptCall(new TransientException(
+                            "the record is misrouted: all keys of this task agree with partitioner "
+                                    + partitioner + ", which puts its key in partition " + expected
+                                    + ". Fix its producer, and restart the workers with --partitioner "
+                                    + partitioner
+                                    + " to reject such records, or with --partitioner any to accept them"));
+        }
+        return isEnforced() ? OptionalInt.of(expected) : OptionalInt.empty();
+    }
+
+    @Override
+    public void addKey(byte[] key) {
+        scope.getAccess().checkAccess();
+        if (partitionCount > 1) {
+            evidence.addKey(key);
+        }
+    }
+
+    void saveAttributes(Map<String, String> attributes) {
+        if (scanStart == null && partitionCount > 1) {
+            evidence.saveAttribute(attributes);
+        }
+    }
+
+    private @Nullable Partitioner getPartitioner() {
+        if (Partitioner.HASHES.contains(configured)) {
+            return configured;
+        }
+        return scanStart == null ? evidence.getPartitioner() : null;
+    }
+}

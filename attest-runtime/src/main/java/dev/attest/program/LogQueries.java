@@ -1,0 +1,25 @@
+package dev.attest.program;
+
+import dev.attest.runtime.Request;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** What an execution asks Kafka besides its input. Each request starts when it is made, and wakes the task when it ends. */
+public interface LogQueries {
+    /** Returns a time that the brokers' clock has passed, or {@link Long#MIN_VALUE}. */
+    long getBrokerTimeLowerBoundMs();
+
+    Request<Long> requestBrokerTimeMs();
+
+    /** Succeeds only if {@code topic} still has {@code partitionCount} partitions. Otherwise all tasks are about to halt. */
+    Request<Boolean> confirmPartitionCount(String topic, int partitionCount);
+
+    /**
+     * Gives an offset above that of every acknowledged record of {@code partition}. That is the offset of an appended
+     * record with {@code barrierValue}, or, if that is null, the end that the leader reports.
+     */
+    Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue);
+
+    /** Returns the partition count that {@code topic} had when the application first used it. */
+    int getPinnedPartitionCount(String topic);
+}

@@ -1,0 +1,160 @@
+package dev.attest.task;
+
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import dev.attest.log.Topics;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.SharedCall;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the brokers' clock: the append time of a probe, a record with neither key nor value. A reading is never
+ * extrapolated. The worker's own clock only selects when and how many brokers are asked ({@code
+ * journal/broker-clock.md}). Thread-safe.
+ */
+public final class BrokerClock {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BrokerClock.class);
+
+    /** Well below the hour by which a timestamp may lead a reading, so that ordinary records never wait for one. */
+    private static final long REFRESH_INTERVAL_MS = 600_000;
+
+    private static final long TOLERANCE_MS = 2_000;
+    private static final int MAX_BROKER_COUNT = 3;
+
+    private record Reading(long brokerTimeMs, long workerTimeMs) {}
+
+    private final Log log;
+    private final Topics topics;
+    private final Supplier<LogDescription> description;
+    private final Clock clock;
+    private final SharedCall<Long> call = new SharedCall<>(this::readTime);
+    private volatile @Nullable Reading latest;
+    private volatile boolean isReading;
+
+    /** The brokers' clock minus the worker's, as of the last comparison of several brokers. */
+    private volatile long offsetMs;
+
+    public BrokerClock(Log log, Topics topics, Supplier<LogDescription> description, Clock clock) {
+        this.log = log;
+        this.topics = topics;
+        this.description = description;
+        this.clock = clock;
+    }
+
+    /** Returns a time that the brokers' clock has passed, or {@link Long#MIN_VALUE}. Renews it in the background. */
+    public long getLowerBoundMs() {
+        Reading reading = latest;
+        long ageMs = reading == null ? -1 : clock.getEpochMs() - reading.workerTimeMs();
+        if ((ageMs < 0 || ageMs > REFRESH_INTERVAL_MS) && !isReading) {
+            var unused = requestTimeMs();
+        }
+        // After a step back of this clock, the brokers may have been corrected by the same time source.
+        return reading == null || ageMs < 0 ? Long.MIN_VALUE : reading.brokerTimeMs();
+    }
+
+    /** Returns the brokers' clock at an instant after this call began. */
+    public CompletableFuture<Long> requestTimeMs() {
+        return call.requestResult();
+    }
+
+    private CompletableFuture<Long> readTime() {
+        isReading = true;
+        long startMs = clock.getEpochMs();
+        CompletableFuture<Long> first = appendProbe(topics.getHeartbeat());
+        return first.handle((timeMs, failure) -> failure == null && isExpected(timeMs, startMs))
+                .thenCompose(isConfirmed -> isConfirmed ? first : compareBrokers())
+                .whenComplete((timeMs, failure) -> {
+                    if (failure == null) {
+                        latest = new Reading(timeMs, clock.getEpochMs());
+                    }
+                    isReading = false;
+                });
+    }
+
+    /** Asks up to three brokers. The first two that agree decide, so a dead broker delays nothing. */
+    private CompletableFuture<Long> compareBrokers() {
+        long startMs = clock.getEpochMs();
+        List<CompletableFuture<Long>> probes =
+                selectPartitions().stream().map(this::appendProbe).toList();
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        for (CompletableFuture<Long> probe : probes) {
+            var unused = probe.whenComplete((timeMs, failure) -> selectTime(probes, startMs, result));
+        }
+        return result.thenApply(timeMs -> {
+            if (!isExpected(timeMs, startMs)) {
+                offsetMs = timeMs - startMs;
+                LOGGER.warn(
+                        "The brokers' clock minus this worker's is {} ms; results follow the brokers' clock", offsetMs);
+            }
+            return timeMs;
+        });
+    }
+
+    private void selectTime(List<CompletableFuture<Long>> probes, long startMs, CompletableFuture<Long> result) {
+        boolean isComplete = probes.stream().allMatch(CompletableFuture::isDone);
+        List<Long> timesMs = probes.stream()
+                .filter(probe -> probe.isDone() && !probe.isCompletedExceptionally())
+                .map(CompletableFuture::join)
+                .sorted()
+                .toList();
+        for (int index = 1; index < timesMs.size(); index++) {
+            if (timesMs.get(index) - timesMs.get(index - 1) <= TOLERANCE_MS) {
+                result.complete(timesMs.get(index));
+            }
+        }
+        if (timesMs.size() == probes.size()) {
+            // The median. Two brokers that disagree have none, so the one nearer to the expected time counts.
+            long lowerMs = timesMs.get((timesMs.size() - 1) / 2);
+            long upperMs = timesMs.get(timesMs.size() / 2);
+            result.complete(startMs + offsetMs < (lowerMs + upperMs) / 2 ? lowerMs : upperMs);
+        } else if (isComplete) {
+            timesMs.stream().filter(timeMs -> isExpected(timeMs, startMs)).forEach(result::complete);
+            List<String> failures = probes.stream()
+                    .map(Scheduling::describeFailure)
+                    .filter(Objects::nonNull)
+                    .toList();
+            result.completeExceptionally(new LogException("Too few brokers have given their time: " + failures, null));
+        }
+    }
+
+    private boolean isExpected(long timeMs, long startMs) {
+        return timeMs >= startMs + offsetMs - TOLERANCE_MS && timeMs <= clock.getEpochMs() + offsetMs + TOLERANCE_MS;
+    }
+
+    /** Returns partitions with distinct leaders. */
+    private List<TopicPartition> selectPartitions() {
+        Map<Integer, TopicPartition> byLeader = new LinkedHashMap<>();
+        for (String topic : List.of(topics.getHeartbeat().topic(), topics.getChangelog())) {
+            List<Integer> leaders = Objects.requireNonNull(
+                            description.get().topics().get(topic))
+                    .leaders();
+            for (int index = 0; index < leaders.size() && byLeader.size() < MAX_BROKER_COUNT; index++) {
+                if (leaders.get(index) >= 0) {
+                    byLeader.putIfAbsent(leaders.get(index), new TopicPartition(topic, index));
+                }
+            }
+        }
+        return byLeader.isEmpty() ? List.of(topics.getHeartbeat()) : List.copyOf(byLeader.values());
+    }
+
+    private CompletableFuture<Long> appendProbe(TopicPartition partition) {
+        return log.appendRecord(partition, -1, null, null).thenApply(result -> {
+            if (result.appendTimeMs() < 0) {
+                throw new LogException(
+                        "topic " + partition.topic() + " needs message.timestamp.type=LogAppendTime", null);
+            }
+            return result.appendTimeMs();
+        });
+    }
+}

@@ -1,0 +1,90 @@
+package dev.attest.task;
+
+import dev.attest.control.LogMonitor;
+import dev.attest.log.AppendResult;
+import dev.attest.log.Log;
+import dev.attest.log.LogException;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.Topics;
+import dev.attest.program.LogQueries;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.SharedCall;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The source of each task's {@link LogQueries}. The tasks of a worker share concurrent calls. Thread-safe. */
+public final class SharedQueries {
+    private record TopicSize(String topic, int partitionCount) {}
+
+    private final Log log;
+    private final LogMonitor monitor;
+    private final BrokerClock brokerClock;
+    private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
+
+    public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock) {
+        this.log = log;
+        this.monitor = monitor;
+        brokerClock = new BrokerClock(log, topics, monitor::getDescription, clock);
+    }
+
+    /** A dry run appends no barrier to an input. */
+    LogQueries bind(TaskHost host, boolean isDryRun) {
+        return new LogQueries() {
+            private <T> Request<T> startRequest(String description, Supplier<CompletableFuture<T>> call) {
+                // A record that is fetched just before a commit would miss that commit while it waits for the answer.
+                var unused = host.getCommitter().pollDeferredInput();
+                return new Request<>(description, host, call);
+            }
+
+            @Override
+            public long getBrokerTimeLowerBoundMs() {
+                return brokerClock.getLowerBoundMs();
+            }
+
+            @Override
+            public Request<Long> requestBrokerTimeMs() {
+                return startRequest("read the brokers' clock", brokerClock::requestTimeMs);
+            }
+
+            @Override
+            public Request<Boolean> confirmPartitionCount(String topic, int partitionCount) {
+                SharedCall<Boolean> check = sizeChecks.computeIfAbsent(
+                        new TopicSize(topic, partitionCount), size -> new SharedCall<>(() -> checkSize(size)));
+                return startRequest("confirm the partition count of " + topic, check::requestResult);
+            }
+
+            @Override
+            public Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue) {
+                return startRequest(
+                        "find the end of " + partition,
+                        () -> barrierValue == null || isDryRun
+                                ? log.getOffsets(partition).thenApply(OffsetRange::end)
+                                : log.appendRecord(partition, 0, null, barrierValue)
+                                        .thenApply(AppendResult::offset));
+            }
+
+            @Override
+            public int getPinnedPartitionCount(String topic) {
+                return Objects.requireNonNull(monitor.getDescription().topics().get(topic))
+                        .getPartitionCount();
+            }
+        };
+    }
+
+    private CompletableFuture<Boolean> checkSize(TopicSize size) {
+        return log.hasMorePartitions(size.topic(), size.partitionCount()).thenApply(hasMore -> {
+            if (hasMore) {
+                // The request is repeated until the monitor has seen the new partitions too, and halts the task.
+                monitor.requestCheck();
+                throw new LogException("it has more than " + size.partitionCount() + " partitions", null);
+            }
+            return true;
+        });
+    }
+}
