@@ -158,11 +158,14 @@ public final class CommitReader implements AutoCloseable {
                     decoder.addPart(offset, new ByteReader(records.getArray(), start, start + length));
             return decoded == null ? null : new CommittedRecord(decoded.record(), decoded.offset());
         } catch (MissingSchemaException e) {
-            if (schemaSearch != SchemaSearch.FAILED) {
+            if (schemaSearch != SchemaSearch.FAILED && offset >= firstOffset) {
                 throw e;
             }
             return null;
         } catch (CorruptionException e) {
+            if (offset < firstOffset) {
+                return null;
+            }
             throw new LogDamageException(
                     partition + " has an unreadable record at offset " + offset + ": " + e.getMessage());
         }

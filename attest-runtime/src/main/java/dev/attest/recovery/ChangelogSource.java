@@ -11,12 +11,18 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CorruptionException;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskReport;
+import dev.attest.store.engine.TaskInspector;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -37,6 +43,7 @@ public final class ChangelogSource implements AutoCloseable {
     private final Log log;
     private final Supplier<BlockingScheduling> scheduling;
     private final LogReader reader;
+    private final Map<Integer, CommitHeader> knownHeaders = new ConcurrentHashMap<>();
     private final String topicName;
     private final String clusterId;
     private final LogDescription.Topic topic;
@@ -71,6 +78,11 @@ public final class ChangelogSource implements AutoCloseable {
         return new Changelog(new TopicPartition(topicName, partition), log, reader, scheduling.get());
     }
 
+    /** Lets later reads decode the commits with the schema of a disk's {@code header}, even if the log has lost it. */
+    void useSchemaOf(int partition, CommitHeader header) {
+        knownHeaders.put(partition, header);
+    }
+
     public OffsetRange getOffsets(int partition) {
         TopicPartition name = new TopicPartition(topicName, partition);
         return scheduling.get().waitForResult("the offsets of " + name, log.getOffsets(name));
@@ -97,13 +109,21 @@ public final class ChangelogSource implements AutoCloseable {
         return last.get();
     }
 
-    /** Reads the commits after {@code anchor}, or throws {@link LogDamageException} unless they extend it. */
-    public void readDescendants(int partition, CommitPoint anchor, Consumer<CommittedRecord> action) {
+    /**
+     * Reads the commits after that of {@code copy}.
+     *
+     * @throws LogDamageException unless they extend it
+     * @throws CorruptionException if the log has that commit with other digests
+     */
+    void readDescendants(int partition, TaskReport.Content copy, Consumer<CommittedRecord> action) {
+        CommitPoint anchor = copy.commit();
         ChainCheck chain = new ChainCheck(new TopicPartition(topicName, partition), anchor);
         if (anchor.offset() < getOffsets(partition).end()) {
             readCommits(partition, anchor.offset(), anchor.offset() + 1, commit -> {
                 if (chain.accept(commit)) {
                     action.accept(commit);
+                } else {
+                    TaskInspector.verifyAgainstLog(copy, commit.record());
                 }
             });
         }
@@ -147,6 +167,7 @@ public final class ChangelogSource implements AutoCloseable {
             Consumer<CommittedRecord> action) {
         for (long offset = startOffset; ; ) {
             CommitReader commits = new CommitReader(openChangelog(partition), offset);
+            Optional.ofNullable(knownHeaders.get(partition)).ifPresent(commits::useSchemaOf);
             try (commits) {
                 readToEnd(partition, commits, minimumEnd, action);
                 return;

@@ -4,6 +4,7 @@ import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
@@ -27,6 +28,8 @@ public final class CopyAudit {
         }
         try {
             return compareWithLog(report, source, partition);
+        } catch (CorruptionException e) {
+            return new Verdict(Kind.REBUILD, String.valueOf(e.getMessage()));
         } catch (LogDamageException e) {
             return new Verdict(Kind.HALT, String.valueOf(e.getMessage()));
         }
@@ -50,7 +53,7 @@ public final class CopyAudit {
         }
 
         AtomicLong laterCount = new AtomicLong();
-        source.readDescendants(partition, content.commit(), next -> laterCount.incrementAndGet());
+        source.readDescendants(partition, content, next -> laterCount.incrementAndGet());
         if (!content.isComplete()) {
             return new Verdict(Kind.REBUILD, "an interrupted rebuild can resume from " + commit);
         }

@@ -49,6 +49,7 @@ public final class Reseed {
             StateDirectory directory,
             TaskReport.Content content,
             boolean mayRepeatResults) {
+        log.getSource().useSchemaOf(partition, content.commit().header());
         CommitHeader last = log.findFinalCommit(partition);
         Descendants descendants = new Descendants(log.getSource(), partition, content.commit(), last);
         CommitHeader newest = descendants.getNewest();

@@ -35,7 +35,7 @@ public final class CommitRecordDecoder {
      *
      * @throws CorruptionException if a part is malformed or out of order, or the hash does not match
      * @throws UnsupportedFormatException if the format version is newer than this release
-     * @throws MissingSchemaException if decoding must start earlier; the decoder then expects the next record
+     * @throws MissingSchemaException if decoding must start earlier; the next part can then be from any offset
      */
     public @Nullable Decoded addPart(long offset, byte[] part) {
         return addPart(offset, new ByteReader(part));
@@ -63,7 +63,7 @@ public final class CommitRecordDecoder {
                     + remainingCount + " more, expected part " + nextIndex);
         }
         if (index == 0 && remainingCount == 0) {
-            return new Decoded(EncodedCommitRecord.decode(version, input, offset, names), offset);
+            return decodeBody(version, input, offset);
         }
         if (body == null) {
             body = new ByteWriter(input.getRemaining());
@@ -78,6 +78,15 @@ public final class CommitRecordDecoder {
         ByteReader joined = new ByteReader(body.getArray(), 0, body.getLength());
         body = null;
         nextIndex = 0;
-        return new Decoded(EncodedCommitRecord.decode(version, joined, firstOffset, names), firstOffset);
+        return decodeBody(version, joined, firstOffset);
+    }
+
+    private Decoded decodeBody(FormatVersion version, ByteReader input, long offset) {
+        try {
+            return new Decoded(EncodedCommitRecord.decode(version, input, offset, names), offset);
+        } catch (MissingSchemaException e) {
+            hasSeenLeadingPart = false;
+            throw e;
+        }
     }
 }

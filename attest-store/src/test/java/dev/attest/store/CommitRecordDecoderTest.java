@@ -3,6 +3,9 @@ package dev.attest.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.TaggedFields;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,5 +66,38 @@ class CommitRecordDecoderTest {
     void newerVersionIsUnsupported() {
         assertThatThrownBy(() -> decoder.addPart(0, new byte[] {3, 0, 0}))
                 .isInstanceOf(UnsupportedFormatException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unknownTaggedFieldIsSkippedUnlessItIsRequired(boolean isRequired) {
+        byte[] original = new CommitChain(null, 0, new UUID(1, 2), 3, FormatVersion.V2)
+                .createProgressCommit(PROGRESS)
+                .encodeParts(1000)
+                .get(0);
+        ByteWriter part = new ByteWriter(256);
+        part.writeBytes(original, 0, original.length - 1 - Integer.BYTES);
+        TaggedFields.EMPTY
+                .withField(new TaggedFields.Tag(40, isRequired), value -> value.writeLong(1))
+                .writeTo(part);
+        part.writeInt((int) Hashing.xxh3_128(2)
+                .hashBytesTo128Bits(part.getArray(), 3, part.getLength() - 3)
+                .getLeastSignificantBits());
+
+        if (isRequired) {
+            assertThatThrownBy(() -> decoder.addPart(0, part.toByteArray()))
+                    .isInstanceOf(UnsupportedFormatException.class);
+        } else {
+            assertThat(decoder.addPart(0, part.toByteArray())
+                            .record()
+                            .getHeader()
+                            .progress())
+                    .isEqualTo(PROGRESS);
+        }
+    }
+
+    @Test
+    void textOfAnotherProducerIsDamage() {
+        assertThatThrownBy(() -> decoder.addPart(0, new byte[] {'{', '}'})).isInstanceOf(CorruptionException.class);
     }
 }
