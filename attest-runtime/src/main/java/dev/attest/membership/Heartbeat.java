@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public record Heartbeat(
 
     /** The two lists of a {@link Reachability}. */
     private static final Tag REACHABILITY = Tag.createOptional(2);
+
+    /** The partitions of the copies with {@link CopyReport#isPartitioningUnchecked}. */
+    private static final Tag UNCHECKED_PARTITIONING = Tag.createOptional(3);
 
     /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
     private static final int MAX_REASONS_LENGTH = 250_000;
@@ -61,6 +65,7 @@ public record Heartbeat(
                 CopyReport after = next.copies.get(i);
                 if (before.partition() != after.partition()
                         || before.phase() != after.phase()
+                        || before.isPartitioningUnchecked() != after.isPartitioningUnchecked()
                         || before.isBlocked() != after.isBlocked()
                         || findStallCause(before) != findStallCause(after)
                         || !Objects.equals(before.verdict(), after.verdict())) {
@@ -100,6 +105,14 @@ public record Heartbeat(
                 .writeList(details.copies(), copy -> writeCopy(writer, copy, maxLength));
         if (!stalled.isEmpty()) {
             writer.writeTagged(STALLS, field -> field.writeList(stalled, copy -> writeStall(field, copy, maxLength)));
+        }
+        List<CopyReport> unchecked = details.copies().stream()
+                .filter(CopyReport::isPartitioningUnchecked)
+                .toList();
+        if (!unchecked.isEmpty()) {
+            writer.writeTagged(
+                    UNCHECKED_PARTITIONING,
+                    field -> field.writeList(unchecked, copy -> field.writeLong(copy.partition())));
         }
         Reachability reachability = details.reachability();
         if (!reachability.equals(Reachability.UNKNOWN)) {
@@ -152,7 +165,7 @@ public record Heartbeat(
         State state = reader.readEnum(State.class);
         long stalledMs = reader.readLong();
         List<Details> details = reader.readList(() -> readDetails(reader));
-        reader.checkEnd(STALLS, REACHABILITY);
+        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING);
         return new Heartbeat(
                 worker, uptimeMs, state, stalledMs, details.isEmpty() ? null : addTaggedFields(reader, details.get(0)));
     }
@@ -162,8 +175,12 @@ public record Heartbeat(
         reader.readTagged(STALLS, field -> field.readList(() -> Map.entry(field.readCount(), readStall(field))))
                 .orElse(List.of())
                 .forEach(entry -> stalls.put(entry.getKey(), entry.getValue()));
+        Set<Integer> unchecked =
+                Set.copyOf(reader.readTagged(UNCHECKED_PARTITIONING, field -> field.readList(field::readCount))
+                        .orElse(List.of()));
         List<CopyReport> copies = details.copies().stream()
-                .map(copy -> copy.withStall(stalls.get(copy.partition())))
+                .map(copy -> copy.withStall(stalls.get(copy.partition()))
+                        .withPartitioningUnchecked(unchecked.contains(copy.partition())))
                 .toList();
         Reachability reachability = reader.readTagged(
                         REACHABILITY,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isBlocked whether this copy is unusable (a foreign or failing disk), so that another worker should run the task
  * @param processedCount the input records that this copy has processed since the worker started
  * @param stall why the task does not advance on this worker, which owns it; null if it advances or has no input
+ * @param isPartitioningUnchecked whether the task is running and would not detect a misrouted record
  */
 public record CopyReport(
         int partition,
@@ -24,7 +25,8 @@ public record CopyReport(
         boolean isBlocked,
         long processedCount,
         long diskBytes,
-        @Nullable Stall stall) {
+        @Nullable Stall stall,
+        boolean isPartitioningUnchecked) {
     /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
     public static final long MAX_CAUGHT_UP_LAG = 200;
 
@@ -49,7 +51,8 @@ public record CopyReport(
                 isBlocked,
                 processedCount,
                 diskBytes,
-                null);
+                null,
+                false);
     }
 
     public CopyReport withStall(@Nullable Stall newStall) {
@@ -63,7 +66,8 @@ public record CopyReport(
                 isBlocked,
                 processedCount,
                 diskBytes,
-                newStall);
+                newStall,
+                isPartitioningUnchecked);
     }
 
     public CopyReport withInputLag(long newLag) {
@@ -77,7 +81,23 @@ public record CopyReport(
                 isBlocked,
                 processedCount,
                 diskBytes,
-                stall);
+                stall,
+                isPartitioningUnchecked);
+    }
+
+    public CopyReport withPartitioningUnchecked(boolean isUnchecked) {
+        return new CopyReport(
+                partition,
+                phase,
+                changelogOffset,
+                changelogLag,
+                inputLag,
+                verdict,
+                isBlocked,
+                processedCount,
+                diskBytes,
+                stall,
+                isUnchecked);
     }
 
     public boolean isCaughtUpStandby() {

@@ -136,14 +136,16 @@ public final class TaskReporter {
                 || (phase instanceof Phase.Halted halted
                         && halted.halt().getFault().kind() == Fault.Kind.COPY);
         return new CopyReport(
-                partition,
-                phase.getName(),
-                offset,
-                changelogLag,
-                inputLag,
-                shownVerdict,
-                isBlocked,
-                processedCount,
-                copy.getDiskBytes());
+                        partition,
+                        phase.getName(),
+                        offset,
+                        changelogLag,
+                        inputLag,
+                        shownVerdict,
+                        isBlocked,
+                        processedCount,
+                        copy.getDiskBytes())
+                .withPartitioningUnchecked(phase instanceof Phase.Running running
+                        && !running.task().getExecution().checksPartitioning());
     }
 }
