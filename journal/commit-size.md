@@ -1,0 +1,42 @@
+# The size of a commit record
+
+**Problem.** At 20 events per commit a payment took 54 to 61 B of changelog, of which 16 B are its UUID. Kafka adds 148 B per commit (batch header, record framing, marker), or 7.4 B per event. The target was 40 B.
+
+**Method.** The store alone runs the writes of the payments job (`PaymentCommits`): 8 random partitions of 2,048, with 9 million Zipf-0.8 merchants, 600,000 events each, no duplicates. Sweeps are included, Kafka's 148 B are added, and records of at least 1 KiB are compressed with LZ4 if that saves a tenth. No broker is involved. Version 1 gives 57.3 B this way, inside the range seen on brokers.
+
+| Format | Totals from zero | Totals of one week |
+| --- | --- | --- |
+| Version 1 | 57.3 B | 59.9 B |
+| Version 2 | 40.1 B | 42.8 B |
+
+Each step's own gain is what version 2 grows by without it:
+
+| Step | Gain per event |
+| --- | --- |
+| A key-value delta refers to the set's keys | 14.4 B |
+| Topic names, topic IDs, attributes and definitions only in every 64th record | 3.8 B |
+| Hexadecimal key suffixes in 4 bits per digit | 3.1 B |
+| No section bytes for an empty store | 0.8 B |
+| One header for a series of entries with new keys | 0.7 B |
+| No session ID (calculated) | 0.8 B |
+| 4 bytes of the record's own hash instead of 16; its child has all 16 (calculated) | 0.6 B |
+| State digest, bucket layout and the reference to the schema (calculated) | costs 1.0 B |
+
+Without any packing of keys, version 2 has 54.3 B. Commits with more than 512 keys are not packed: at 2,000 events both versions have 30.0 B after LZ4.
+
+## A dictionary that spans commits
+
+Simulated on the same keys with 1-byte and 2-byte codes, and not built:
+
+| Restart after | Key bytes per event | Dictionary per copy |
+| --- | --- | --- |
+| every commit (the chosen format) | 3.7 | none |
+| 64 commits | 3.7 | 4 KB |
+| 1,000 commits | 2.6 | 65 KB |
+| 80,000 commits, about where a rebuild can start | 1.6 | 75 KB |
+
+It saves 2.1 B, or 5%, and would bring week-old totals to 40.7 B. But no record could be decoded without it. Either each checkpoint also writes 75 KB, beside about 120 KB of new IDs, or each restart reads back to the dictionary's start, which lengthens the stall. The first guess was a gain above 10 B; packing within one commit had already taken most of that. Keys without a common prefix would gain more.
+
+## The schema
+
+A record without a schema names an offset to go back to. A copy has the schema in its manifest, so a restart reads nothing more. Rebuild starts are lowered to such offsets, so truncation never removes a needed schema. The simulation found that going back can land inside a record of several parts, which the decoder first took for damage.
