@@ -6,6 +6,11 @@ import java.util.List;
 public interface CommitRecord {
     CommitHeader getHeader();
 
+    /** Returns whether this is a record of a {@link Snapshot}, and not its last one. */
+    default boolean isInsideSnapshot() {
+        return false;
+    }
+
     /** Returns the changelog record values, in order, each of at most {@code maxPartBytes}. */
     List<byte[]> encodeParts(int maxPartBytes);
 }

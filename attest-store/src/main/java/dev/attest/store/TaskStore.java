@@ -93,6 +93,12 @@ public interface TaskStore extends AutoCloseable {
      */
     void exportState(CommitChain chain, InputProgress progress, int targetBytes, Consumer<CommitRecord> records);
 
+    /**
+     * Starts a snapshot, in records of about {@code targetBytes}, of a complete store whose last commit ends {@code chain}
+     * and is not in format version 1. Until it is closed, maintenance pauses and the write buffer must not be sealed.
+     */
+    Snapshot openSnapshot(CommitChain chain, int targetBytes);
+
     long getDiskBytes();
 
     /** Durably revokes the manifest, then deletes the files. The store is then empty and usable. */

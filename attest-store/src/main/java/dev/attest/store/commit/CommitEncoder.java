@@ -43,6 +43,18 @@ public final class CommitEncoder {
             int flags,
             long stateDigest,
             List<TableSection> sections) {
+        return encode(chain, progress, rebuildStart, flags, EncodedCommitRecord.NO_SNAPSHOT, stateDigest, sections);
+    }
+
+    /** Encodes the next commit of {@code chain}, which can be part of a snapshot. */
+    public EncodedCommitRecord encode(
+            CommitChain chain,
+            InputProgress progress,
+            RebuildStart rebuildStart,
+            int flags,
+            long snapshotIndex,
+            long stateDigest,
+            List<TableSection> sections) {
         CommitHeader.Extension extension = null;
         if (chain.getNextVersion() != FormatVersion.V1) {
             CommitHeader.Extension reusable = findReusableSchema(chain);
@@ -69,6 +81,7 @@ public final class CommitEncoder {
                         rebuildStart,
                         extension),
                 flags,
+                snapshotIndex,
                 sections);
         remainingBytes -= record.getByteCount();
         return record;

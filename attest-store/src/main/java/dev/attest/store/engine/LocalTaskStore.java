@@ -1,6 +1,7 @@
 package dev.attest.store.engine;
 
 import dev.attest.store.CommitChain;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
@@ -9,6 +10,7 @@ import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
+import dev.attest.store.Snapshot;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreException;
@@ -42,6 +44,9 @@ final class LocalTaskStore implements TaskStore {
     private @Nullable String failure;
 
     private boolean isClosed;
+
+    /** A snapshot reads the current files, which a finished job would replace. */
+    private boolean isSnapshotOpen;
 
     LocalTaskStore(
             SharedResources shared, TaskIdentity identity, TaskDirectory directory, long seed, Runnable onClose) {
@@ -140,14 +145,15 @@ final class LocalTaskStore implements TaskStore {
         requireUsable();
         EncodedCommitRecord record = (EncodedCommitRecord) committed.record();
         state.requireChild(record.getHeader());
-        if (buffer != null && !buffer.consumeSealedLayer(record.getHeader())) {
+        boolean isRepeated = state.isRepeatedBy(record);
+        if (buffer != null && !isSnapshotOpen && !buffer.consumeSealedLayer(record.getHeader())) {
             dropBuffer();
         }
         if (record.isReset() && state.getLastCommit() != null) {
             wipe();
         }
         runOrFail(() -> state.apply(record, committed.offset(), record.getSections(), buffer));
-        maintenance.policy.recordCommit(record.getByteCount(), state.getMemtableBytes());
+        maintenance.policy.recordCommit(isRepeated ? 1 : record.getByteCount(), state.getMemtableBytes());
     }
 
     @Override
@@ -168,7 +174,9 @@ final class LocalTaskStore implements TaskStore {
 
     @Override
     public void runMaintenance(long nowMs) {
-        runOrFail(() -> maintenance.advance(nowMs));
+        if (!isSnapshotOpen) {
+            runOrFail(() -> maintenance.advance(nowMs));
+        }
     }
 
     @Override
@@ -206,7 +214,39 @@ final class LocalTaskStore implements TaskStore {
     public void exportState(
             CommitChain chain, InputProgress progress, int targetBytes, Consumer<CommitRecord> records) {
         requireComplete();
-        StateExporter.exportState(state, chain, progress, targetBytes, records);
+        StateExporter exporter = new StateExporter(state, StateExporter.Mode.REPLACEMENT, chain, progress, targetBytes);
+        for (CommitRecord record = exporter.encodeNextRecord(); record != null; record = exporter.encodeNextRecord()) {
+            records.accept(record);
+        }
+    }
+
+    @Override
+    public Snapshot openSnapshot(CommitChain chain, int targetBytes) {
+        requireComplete();
+        CommitPoint last = state.getLastCommit();
+        CommitHeader parent = chain.parent();
+        if (last == null
+                || parent == null
+                || !parent.hash().equals(last.header().hash())
+                || parent.getVersion() == FormatVersion.V1) {
+            throw new IllegalArgumentException(
+                    "a snapshot must follow the store's last commit, which must not be in format version 1");
+        }
+        StateExporter exporter =
+                new StateExporter(state, StateExporter.Mode.SNAPSHOT, chain, parent.progress(), targetBytes);
+        isSnapshotOpen = true;
+        return new Snapshot() {
+            @Override
+            public @Nullable CommitRecord sealNextRecord() {
+                requireUsable();
+                return exporter.encodeNextRecord();
+            }
+
+            @Override
+            public void close() {
+                isSnapshotOpen = false;
+            }
+        };
     }
 
     @Override

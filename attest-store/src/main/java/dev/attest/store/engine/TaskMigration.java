@@ -37,9 +37,11 @@ record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> s
     @Override
     public boolean addCommit(CommitRecord record) {
         CommitHeader header = record.getHeader();
-        for (TableSection section : ((EncodedCommitRecord) record).getSections()) {
+        EncodedCommitRecord encoded = (EncodedCommitRecord) record;
+        long startSequence = end.rebuildStart().sequence();
+        for (TableSection section : encoded.getSections()) {
             WindowedSetTable.Migration set = sets.get(section.definition().name());
-            if (set != null && header.sequence() >= end.rebuildStart().sequence()) {
+            if (set != null && header.sequence() >= startSequence && !encoded.repeatsStateFor(startSequence)) {
                 set.addSection(section.openReader(), header.getVersion());
             }
         }

@@ -167,7 +167,8 @@ final class TaskState implements StateReader, AutoCloseable {
                 extension == null ? offset : extension.schemaOffset(),
                 header.progress().streamTimeMs(),
                 header.getVersion());
-        for (TableSection section : sections) {
+        boolean isRepeated = isRepeatedBy(record);
+        for (TableSection section : isRepeated ? List.<TableSection>of() : sections) {
             StoreDefinition definition = section.definition();
             Store store = stores.get(definition.name());
             if (store == null || !store.definition().equals(definition)) {
@@ -177,11 +178,25 @@ final class TaskState implements StateReader, AutoCloseable {
             }
             store.table().apply(commit, definition, section.openReader(), sealer != null);
         }
+        if (record.getSnapshotIndex() != EncodedCommitRecord.NO_SNAPSHOT && !record.isContinued()) {
+            for (Store store : stores.values()) {
+                if (store.table() instanceof KeyValueTable table) {
+                    table.endSweepWithSnapshot(header.rebuildStart());
+                }
+            }
+        }
         long baseSequence = range == null ? header.sequence() : range.baseSequence();
         range = new AppliedRange(
                 baseSequence,
                 new CommitPoint(header, offset),
-                record.isContinued() || header.sequence() < plan.endSequence() || lacksSkippedChanges(baseSequence));
+                (record.isContinued() && !isRepeated)
+                        || header.sequence() < plan.endSequence()
+                        || lacksSkippedChanges(baseSequence));
+    }
+
+    /** Returns whether {@code record} belongs to a snapshot with which this state did not begin. */
+    boolean isRepeatedBy(EncodedCommitRecord record) {
+        return record.repeatsStateFor(range == null ? record.getHeader().sequence() : range.baseSequence());
     }
 
     private boolean lacksSkippedChanges(long baseSequence) {

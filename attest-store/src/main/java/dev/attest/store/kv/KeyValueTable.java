@@ -12,6 +12,7 @@ import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.JobContext;
+import dev.attest.store.table.SectionCursor;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.TableContext;
@@ -19,7 +20,6 @@ import dev.attest.store.table.TableJob;
 import dev.attest.store.table.TableSummary;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,10 +264,17 @@ public final class KeyValueTable implements Table {
     }
 
     @Override
-    public long exportSections(int targetBytes, FormatVersion exportVersion, Consumer<byte[]> sections) {
-        SectionExporter.exportSections(committed.openCursor(Bytes.EMPTY), targetBytes, sections)
-                .requireEqual(state.content, "the export of store '" + context.name() + "'");
-        return computeDigest();
+    public SectionCursor openExport(int targetBytes, @Nullable FormatVersion exportVersion) {
+        return new SectionExporter(committed.openCursor(Bytes.EMPTY), state.content, context.name(), targetBytes);
+    }
+
+    /** Counts the snapshot that began at {@code start} as a complete sweep. */
+    public void endSweepWithSnapshot(RebuildStart start) {
+        baseSequence = Math.min(baseSequence, start.sequence());
+        state = new SweepState(state.content.copy(), start);
+        if (layers != null) {
+            layers.endSweep(start);
+        }
     }
 
     private void readManifest(ByteReader section, List<BlockFile> files, FormatVersion manifestVersion) {

@@ -1,6 +1,7 @@
 package dev.attest.store.kv;
 
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.RebuildStart;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
@@ -118,6 +119,12 @@ final class UncommittedLayers implements KeyValueBuffer {
     SweepState commitSealedLayer() {
         committed.commitVersions(sealedEnd);
         return sealedState;
+    }
+
+    /** Replaces the sweep of both layers by a complete one that began at {@code start}. */
+    void endSweep(RebuildStart start) {
+        sealedState = new SweepState(sealedState.content, start);
+        openState = new SweepState(openState.content, start);
     }
 
     void discardOpenLayer() {

@@ -1,64 +1,100 @@
 package dev.attest.store.set;
 
 import dev.attest.store.io.ByteWriter;
-import java.util.function.Consumer;
+import dev.attest.store.table.SectionCursor;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes existing entries as a series of commit sections that ends in a given state. */
-final class SectionExporter {
+final class SectionExporter implements SectionCursor {
     private final SetState finalState;
     private final int targetBytes;
-    private final Consumer<byte[]> sections;
+    private final PairHasher hasher;
+    private final Deque<Run> remainingRuns;
+    private final Deque<EntryLog> remainingLogs;
     private final BucketDigests digests;
     private Tally inserted;
     private EntryLog pending;
+    private @Nullable RunCursor entry;
+    private int logOffset;
+    private Tally beforeLog = Tally.ZERO;
+    private boolean hasEnded;
 
-    /** @param exported the tally of all entries that {@link #exportEntries} will read */
+    /** @param exported the tally of all entries of {@code runs} and {@code logs} */
     SectionExporter(
-            SetState finalState, Tally exported, PairHasher hasher, int targetBytes, Consumer<byte[]> sections) {
+            SetState finalState,
+            Tally exported,
+            List<Run> runs,
+            List<EntryLog> logs,
+            PairHasher hasher,
+            int targetBytes) {
         this.finalState = finalState;
         this.targetBytes = targetBytes;
-        this.sections = sections;
+        this.hasher = hasher;
+        remainingRuns = new ArrayDeque<>(runs);
+        remainingLogs = new ArrayDeque<>(logs);
+        remainingLogs.removeIf(log -> log.getLength() == 0);
         digests = new BucketDigests(finalState.getOrCreateBuckets());
         inserted = finalState.inserted().minus(exported);
         pending = new EntryLog(hasher);
     }
 
-    void exportEntries(RunCursor entry) {
-        while (entry.advance()) {
-            int keyCode = pending.getKeys()
-                    .findOrAddKey(entry.getKeyHash(), entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
-            pending.appendEntry(entry.hash, entry.stamp, keyCode, entry.shape, entry.array, entry.memberOffset);
-            emitSectionIfFull();
+    @Override
+    public byte @Nullable [] readSection() {
+        if (hasEnded) {
+            return null;
         }
+        while (!hasEnded && pending.getLength() + pending.getKeys().getKeyBytes() < targetBytes) {
+            hasEnded = !appendRunEntry() && !appendLogEntry();
+        }
+        return encodeSection();
     }
 
-    void exportLog(EntryLog log) {
-        Tally before = inserted.plus(pending.getTally());
+    private boolean appendRunEntry() {
+        while (entry == null || !entry.advance()) {
+            if (remainingRuns.isEmpty()) {
+                entry = null;
+                return false;
+            }
+            entry = new RunCursor(remainingRuns.removeFirst(), hasher);
+        }
+        int keyCode = pending.getKeys()
+                .findOrAddKey(entry.getKeyHash(), entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
+        pending.appendEntry(entry.hash, entry.stamp, keyCode, entry.shape, entry.array, entry.memberOffset);
+        return true;
+    }
+
+    private boolean appendLogEntry() {
+        if (remainingLogs.isEmpty()) {
+            return false;
+        }
+        EntryLog log = remainingLogs.getFirst();
+        if (logOffset == 0) {
+            beforeLog = inserted.plus(pending.getTally());
+        }
         KeyDictionary keys = log.getKeys();
-        for (int offset = 0; offset < log.getLength(); offset = log.getNextOffset(offset)) {
-            int code = log.getKeyCode(offset);
-            pending.appendEntry(
-                    log.computeHash(offset),
-                    log.getStamp(offset),
-                    pending.getKeys()
-                            .findOrAddKey(
-                                    keys.getHash(code), keys.getArray(), keys.getOffset(code), keys.getLength(code)),
-                    log.getShape(offset),
-                    log.getArray(),
-                    EntryLog.getMemberOffset(offset));
-            emitSectionIfFull();
+        int code = log.getKeyCode(logOffset);
+        pending.appendEntry(
+                log.computeHash(logOffset),
+                log.getStamp(logOffset),
+                pending.getKeys()
+                        .findOrAddKey(keys.getHash(code), keys.getArray(), keys.getOffset(code), keys.getLength(code)),
+                log.getShape(logOffset),
+                log.getArray(),
+                EntryLog.getMemberOffset(logOffset));
+        logOffset = log.getNextOffset(logOffset);
+        if (logOffset >= log.getLength()) {
+            inserted.plus(pending.getTally()).minus(beforeLog).verifyEquals(log.getTally(), "the memtable");
+            remainingLogs.removeFirst();
+            logOffset = 0;
         }
-        inserted.plus(pending.getTally()).minus(before).verifyEquals(log.getTally(), "the memtable");
+        return true;
     }
 
-    private void emitSectionIfFull() {
-        if (pending.getLength() + pending.getKeys().getKeyBytes() >= targetBytes) {
-            emitSection();
-        }
-    }
-
-    /** Emits the pending entries, even if there are none. */
-    void emitSection() {
+    /** Encodes the pending entries, even if there are none. */
+    private byte[] encodeSection() {
         inserted = inserted.plus(pending.getTally());
         ByteWriter section = new ByteWriter(pending.getLength());
         SectionCodec.writeSection(
@@ -71,12 +107,12 @@ final class SectionExporter {
                 pending,
                 digests,
                 section);
-        sections.accept(section.toByteArray());
         pending = pending.createSuccessor();
+        return section.toByteArray();
     }
 
-    /** Returns the combined buckets of the emitted entries. */
-    Tally combineBuckets() {
-        return digests.combineBuckets(digests.getLayout());
+    @Override
+    public long computeDigest() {
+        return finalState.computeDigest(() -> digests.combineBuckets(digests.getLayout()));
     }
 }

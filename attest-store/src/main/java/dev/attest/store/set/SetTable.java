@@ -9,6 +9,7 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.FileSystem;
+import dev.attest.store.table.SectionCursor;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
@@ -16,7 +17,6 @@ import dev.attest.store.table.TableSummary;
 import dev.attest.store.table.WindowedSetTable;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -323,21 +323,17 @@ final class SetTable implements WindowedSetTable {
     }
 
     @Override
-    public long exportSections(int targetBytes, FormatVersion version, Consumer<byte[]> sections) {
+    public SectionCursor openExport(int targetBytes, @Nullable FormatVersion version) {
         List<EntryLog> logs = Stream.of(frozenMemtable, memtable)
                 .filter(Objects::nonNull)
                 .map(table -> Objects.requireNonNull(table).getLog())
                 .toList();
         Tally held = logs.stream().map(EntryLog::getTally).reduce(RunSet.sumTallies(runs.getRuns()), Tally::plus);
-        SetState exported = version == FormatVersion.V1
+        SetState exported = version == null || version == FormatVersion.V1
                 ? state
                 : new SetState(
                         state.inserted(), state.expiryFloor(), state.windowSeconds(), state.getOrCreateBuckets(), true);
-        SectionExporter exporter = new SectionExporter(exported, held, hasher, targetBytes, sections);
-        runs.getRuns().forEach(run -> exporter.exportEntries(new RunCursor(run, hasher)));
-        logs.forEach(exporter::exportLog);
-        exporter.emitSection();
-        return exported.computeDigest(exporter::combineBuckets);
+        return new SectionExporter(exported, held, runs.getRuns(), logs, hasher, targetBytes);
     }
 
     private void verifyRunTallies() {

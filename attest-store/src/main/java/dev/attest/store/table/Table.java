@@ -8,7 +8,6 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,11 +109,6 @@ public interface Table {
     /** Reads all entries of the files of complete state, and throws {@link CorruptionException} unless the digests match. */
     void verifyContent();
 
-    /**
-     * Emits at least one section, each of about {@code targetBytes} or less, that recreate the committed state when they
-     * are applied in order to a new table. All carry the last commit's stream time.
-     *
-     * @return the {@link #computeDigest} of that new table
-     */
-    long exportSections(int targetBytes, FormatVersion version, Consumer<byte[]> sections);
+    /** Starts to encode the committed entries. They are migrated to {@code version}, unless it is null. */
+    SectionCursor openExport(int targetBytes, @Nullable FormatVersion version);
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.set.SetFixture.Section;
+import dev.attest.store.table.SectionCursor;
 import dev.attest.store.table.TableJob;
 import dev.attest.store.table.TableSummary;
 import java.util.ArrayList;
@@ -168,11 +169,11 @@ class SetModelTest {
         } else if (choice == 2) {
             // The exported sections stand for the whole changelog, so they take its first commit.
             List<Section> sections = new ArrayList<>();
-            fixture.table.exportSections(
-                    5000,
-                    FormatVersion.V2,
-                    bytes -> sections.add(new Section(
-                            changelog.get(0).commit(), getLastSection().definition(), bytes, null, 0)));
+            SectionCursor export = fixture.table.openExport(5000, FormatVersion.V2);
+            for (byte[] bytes = export.readSection(); bytes != null; bytes = export.readSection()) {
+                sections.add(
+                        new Section(changelog.get(0).commit(), getLastSection().definition(), bytes, null, 0));
+            }
             fixture.rebuild(sections);
         } else {
             fixture.restart();
