@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,7 +21,7 @@ class PaymentsCommandTest {
     @ParameterizedTest
     @MethodSource("listOptionNames")
     void parsesEveryOptionAsPicocliDoes(String name) {
-        String value = name.equals("--window") ? "3d" : "3";
+        String value = Map.of("--window", "3d", "--partitioner", "crc32").getOrDefault(name, "3");
         PaymentsCommand expected = new PaymentsCommand();
         createCommandLine(expected).parseArgs(name, value);
 
