@@ -12,6 +12,7 @@ import dev.attest.cli.state.VerifyCommand;
 import dev.attest.cli.status.StatusCommand;
 import dev.attest.cli.traffic.CheckCommand;
 import dev.attest.cli.traffic.LoadCommand;
+import dev.attest.cli.upgrade.UpgradeCommand;
 import dev.attest.cli.worker.PaymentsCommand;
 import dev.attest.cli.worker.Preloader;
 import dev.attest.config.ConfigurationException;
@@ -133,6 +134,7 @@ public final class Main {
                 VerifyCommand.class,
                 ResetCommand.class,
                 RecoverCommand.class,
+                UpgradeCommand.class,
                 ImportCommand.class,
                 LoadCommand.class,
                 CheckCommand.class,

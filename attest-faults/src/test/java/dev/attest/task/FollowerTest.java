@@ -6,7 +6,11 @@ import dev.attest.changelog.Changelog;
 import dev.attest.commit.Committer;
 import dev.attest.commit.Participant;
 import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
+import dev.attest.control.RegistrationContext;
+import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
@@ -104,7 +108,20 @@ class FollowerTest {
     private LogMonitor startMonitor() {
         cluster.createTopics(program.getTopics(), 1, 1 << 20);
         ControlReader control = new ControlReader(log, program.getTopics().getControl(), host);
-        LogMonitor monitor = new LogMonitor(log, program, control, host, TIMEOUT_MS);
+        LogMonitor monitor = new LogMonitor(
+                log,
+                program,
+                control,
+                host,
+                TIMEOUT_MS,
+                new RegistrationContext(
+                        new ControlRecord.Member(
+                                new WorkerId(new UUID(9, 1), new UUID(9, 2)),
+                                "",
+                                2,
+                                Definition.create(program.getTopics(), program.getStores())),
+                        UUID::randomUUID,
+                        taskCount -> null));
         runUntil(() -> {
             control.poll(unused -> {});
             monitor.poll();

@@ -47,7 +47,7 @@ public final class Payments {
                 .addStore(seenIds)
                 .addStore(TOTALS)
                 .addStore(IMPORTED_TOTALS)
-                .addOutput(results, Partitioning.SAME_AS_INPUT)
+                .addUncompactedOutput(results, Partitioning.SAME_AS_INPUT)
                 .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
                 .addInput(IMPORTS, InputMode.PRIORITY, task -> new ImportProcessor(task, seenIds, partitioner))
                 .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant)

@@ -50,10 +50,19 @@ public record Application(
     }
     /** An input and the factory of its processors. */
     public record InputBinding<K, V>(
-            Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {}
+            Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {
+        /** See {@link Processors#declareTable}. */
+        public boolean isTable() {
+            return factory instanceof Processors.TableFactory;
+        }
+    }
 
     /** An output and its partitioning. */
-    public record OutputBinding(Topic<?, ?> topic, Partitioning partitioning) {}
+    public record OutputBinding(Topic<?, ?> topic, Partitioning partitioning, boolean mayBeCompacted) {
+        public OutputBinding(Topic<?, ?> topic, Partitioning partitioning) {
+            this(topic, partitioning, true);
+        }
+    }
 
     /** Timers and the factory of their handlers. */
     public record TimerBinding<K>(TimerSpec<K> spec, Function<TaskContext, TimerHandler<K>> factory) {}

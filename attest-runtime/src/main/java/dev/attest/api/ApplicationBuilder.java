@@ -52,6 +52,13 @@ public final class ApplicationBuilder {
         return this;
     }
 
+    /** Adds an output whose readers need every record. No task runs while its topic is compacted. */
+    public ApplicationBuilder addUncompactedOutput(Topic<?, ?> topic, Partitioning partitioning) {
+        addDeclaration("output", topic);
+        outputs.add(new Application.OutputBinding(topic, partitioning, false));
+        return this;
+    }
+
     /**
      * Adds a repartition stage: {@code topic}, normally a {@linkplain Topic#managed managed} one, is both an output and
      * an input. A record that is emitted to it reaches, after its commit, the task that its key hashes to. If the

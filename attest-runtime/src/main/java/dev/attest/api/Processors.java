@@ -41,14 +41,25 @@ public final class Processors {
 
     /**
      * Keeps the latest value of each key in {@code table}; a null value deletes the key. A processor of another merged
-     * input that reads the table is a stream-table join.
+     * input that reads the table is a stream-table join. The input is {@linkplain #declareTable a table}.
      */
     public static <K, V> Function<TaskContext, Processor<K, V>> materialize(KeyValueSpec<K, V> table) {
-        return task -> {
+        return declareTable(task -> {
             KeyValueStore<K, V> store = task.getKeyValueStore(table);
             return record -> store.put(record.requireKey(), record.getValue());
-        };
+        });
     }
+
+    /**
+     * Declares that the processors of {@code factory} need only each key's latest record. Their input may then be
+     * compacted, and is read from its start if a rollback removes it and a later deployment adds it again.
+     */
+    public static <K, V> Function<TaskContext, Processor<K, V>> declareTable(
+            Function<TaskContext, Processor<K, V>> factory) {
+        return (TableFactory<K, V>) factory::apply;
+    }
+
+    interface TableFactory<K, V> extends Function<TaskContext, Processor<K, V>> {}
 
     /** Writes each record unchanged to {@code topic}. */
     public static <K, V> Function<TaskContext, Processor<K, V>> forward(Topic<K, V> topic) {

@@ -12,6 +12,7 @@ import static org.apache.kafka.common.config.ConfigDef.Type.LONG;
 import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
 
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ public final class AttestConfig {
     public static final String PROGRESS_TIMEOUT_MS = "progress.timeout.ms";
     public static final String TRUNCATION_DELAY_MS = "changelog.truncation.delay.ms";
     public static final String LOG_CHECK_INTERVAL_MS = "log.check.interval.ms";
+    public static final String MAX_FEATURE_LEVEL = "max.feature.level";
 
     private static final String EXACTLY_ONCE = "exactly_once_v2";
 
@@ -146,7 +148,14 @@ public final class AttestConfig {
                     30_000L,
                     atLeast(1),
                     LOW,
-                    "The time between checks of topic identities and Kafka settings.");
+                    "The time between checks of topic identities and Kafka settings.")
+            .define(
+                    MAX_FEATURE_LEVEL,
+                    INT,
+                    FeatureLevel.LATEST.getNumber(),
+                    between(1, FeatureLevel.LATEST.getNumber()),
+                    LOW,
+                    "The highest feature level that this worker agrees to. It does not lower the application's level.");
 
     private final AbstractConfig values;
     private final KafkaOverrides overrides;
@@ -251,7 +260,8 @@ public final class AttestConfig {
                 values.getLong(FAILURE_TIMEOUT_MS),
                 values.getLong(PROGRESS_TIMEOUT_MS),
                 values.getLong(TRUNCATION_DELAY_MS),
-                values.getLong(LOG_CHECK_INTERVAL_MS));
+                values.getLong(LOG_CHECK_INTERVAL_MS),
+                FeatureLevel.fromNumber(values.getInt(MAX_FEATURE_LEVEL)));
     }
 
     /** Returns the user's settings for {@code scope}, without prefix. They include secrets. */

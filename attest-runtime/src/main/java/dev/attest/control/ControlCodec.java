@@ -5,8 +5,11 @@ import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Level;
+import dev.attest.control.ControlRecord.LevelHold;
+import dev.attest.control.ControlRecord.Member;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.ControlRecord.Proposal;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.program.RecordId;
 import dev.attest.store.CorruptionException;
@@ -15,6 +18,7 @@ import dev.attest.store.StoreDefinition;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.io.TaggedFields;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -27,6 +31,13 @@ import java.util.stream.Stream;
  * The bytes of control records. A key is UTF-8 text. A value is a format version byte, a type byte, and the record's
  * components in declaration order as {@link WireWriter} writes them. A record has the lowest version that can hold it,
  * so one with a tagged field or a type above 5 may be written only at feature level 2.
+ *
+ * <p>The records that lead to that level are needed earlier. Each is wrapped: its value is, in Base64, the reason of a halt
+ * of a task that cannot exist, which a release of format version 1 reads and ignores.
+ *
+ * <p>A worker of that release that wakes at level 2 can read no heartbeat, and would elect itself and fence every owner. So
+ * at level 2, claims, placements and beacons have version 2, which hides them from it. The last two also have other keys,
+ * and {@link ControlState} then ignores the old ones.
  */
 public final class ControlCodec {
     private static final int MAX_FORMAT_VERSION = 2;
@@ -37,6 +48,10 @@ public final class ControlCodec {
     private static final int IDENTITY = 5;
     private static final int LEVEL = 6;
     private static final int RECORD_DECISION = 16;
+    private static final int LEVEL_HOLD = 7;
+    private static final int MEMBER = 8;
+    private static final int PROPOSAL = 9;
+    private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
     private static final int FIRST_OPTIONAL_TYPE = 32;
@@ -45,7 +60,16 @@ public final class ControlCodec {
 
     private ControlCodec() {}
 
+    /** Returns the key of version 2 that replaces {@code key}, if that is a placement's or a beacon's. */
+    static String getSupersedingKey(String key) {
+        return "v2/" + key;
+    }
+
     public static byte[] encodeKey(ControlRecord record) {
+        return encodeKey(record, FeatureLevel.LEVEL_1);
+    }
+
+    public static byte[] encodeKey(ControlRecord record, FeatureLevel featureLevel) {
         String key;
         if (record instanceof Claim claim) {
             key = "claim/" + claim.partition() + "/" + claim.nonce();
@@ -59,15 +83,38 @@ public final class ControlCodec {
             key = "beacon";
         } else if (record instanceof Level level) {
             key = "level/" + level.level().getNumber();
+        } else if (record instanceof LevelHold) {
+            key = "level-hold";
+        } else if (record instanceof Member member) {
+            key = "member/" + member.worker().directoryId() + "/"
+                    + member.worker().processId();
+        } else if (record instanceof Proposal proposal) {
+            key = "definition/" + proposal.epoch() + "/" + proposal.nonce();
         } else {
             // Keyed by content: compaction merges equal identities and keeps conflicting ones.
             key = "identity/" + UUID.nameUUIDFromBytes(encodeValue(record));
+        }
+        if ((record instanceof Placement || record instanceof Beacon)
+                && selectFormatVersion(record, featureLevel) > 1) {
+            key = getSupersedingKey(key);
         }
         return key.getBytes(StandardCharsets.UTF_8);
     }
 
     public static byte[] encodeValue(ControlRecord record) {
-        WireWriter writer = new WireWriter(selectFormatVersion(record));
+        return encodeValue(record, FeatureLevel.LEVEL_1);
+    }
+
+    public static byte[] encodeValue(ControlRecord record, FeatureLevel featureLevel) {
+        byte[] value = encodeUnwrapped(record, selectFormatVersion(record, featureLevel));
+        return record instanceof LevelHold || record instanceof Member || record instanceof Proposal
+                ? encodeUnwrapped(
+                        new Halt(WRAPPER_PARTITION, Base64.getEncoder().encodeToString(value)), 1)
+                : value;
+    }
+
+    private static byte[] encodeUnwrapped(ControlRecord record, int formatVersion) {
+        WireWriter writer = new WireWriter(formatVersion);
         if (record instanceof Claim claim) {
             writer.writeLong(CLAIM)
                     .writeLong(claim.partition())
@@ -97,6 +144,18 @@ public final class ControlCodec {
             writer.writeLong(BEACON).writeBytes(beacon.payload());
         } else if (record instanceof Level level) {
             writer.writeLong(LEVEL).writeLong(level.level().getNumber());
+        } else if (record instanceof LevelHold) {
+            writer.writeLong(LEVEL_HOLD);
+        } else if (record instanceof Member member) {
+            writer.writeLong(MEMBER)
+                    .writeWorker(member.worker())
+                    .writeString(member.name())
+                    .writeLong(member.maxLevel())
+                    .writeList(
+                            Stream.ofNullable(member.definition()).toList(), value -> writeDefinition(writer, value));
+        } else if (record instanceof Proposal proposal) {
+            writer.writeLong(PROPOSAL).writeLong(proposal.epoch()).writeUuid(proposal.nonce());
+            writeDefinition(writer, proposal.definition());
         } else if (record instanceof Identity identity) {
             writer.writeLong(IDENTITY)
                     .writeString(identity.clusterId())
@@ -104,19 +163,33 @@ public final class ControlCodec {
                             identity.topics().entrySet(),
                             topic -> writer.writeString(topic.getKey())
                                     .writeUuid(topic.getValue().id())
-                                    .writeLong(topic.getValue().partitionCount()))
-                    .writeList(
-                            identity.stores().entrySet(),
-                            store -> writer.writeString(store.getKey())
-                                    .writeEnum(store.getValue().kind())
-                                    .writeLong(store.getValue().windowSeconds()));
+                                    .writeLong(topic.getValue().partitionCount()));
+            writeStores(writer, identity.stores());
         } else {
             throw new IllegalArgumentException("cannot encode " + record);
         }
         return writer.toByteArray();
     }
 
-    private static int selectFormatVersion(ControlRecord record) {
+    private static void writeDefinition(WireWriter writer, Definition definition) {
+        writer.writeList(
+                definition.topics().entrySet(),
+                topic -> writer.writeString(topic.getKey()).writeEnum(topic.getValue()));
+        writeStores(writer, definition.stores());
+    }
+
+    private static void writeStores(WireWriter writer, SortedMap<String, StoreDefinition> stores) {
+        writer.writeList(
+                stores.values(),
+                store ->
+                        writer.writeString(store.name()).writeEnum(store.kind()).writeLong(store.windowSeconds()));
+    }
+
+    private static int selectFormatVersion(ControlRecord record, FeatureLevel featureLevel) {
+        if (featureLevel != FeatureLevel.LEVEL_1
+                && (record instanceof Claim || record instanceof Placement || record instanceof Beacon)) {
+            return 2;
+        }
         return record instanceof RecordDecision
                         || record instanceof Level
                         || (record instanceof Placement placement
@@ -132,6 +205,18 @@ public final class ControlCodec {
      * @throws UnsupportedFormatException if its format version is newer than this release
      */
     public static ControlRecord decodeValue(byte[] value) {
+        ControlRecord record = decodeUnwrapped(value);
+        if (record instanceof Halt halt && halt.partition() == WRAPPER_PARTITION) {
+            try {
+                return decodeUnwrapped(Base64.getDecoder().decode(halt.reason()));
+            } catch (IllegalArgumentException e) {
+                throw new CorruptionException("wrapped control record is not Base64: " + e.getMessage());
+            }
+        }
+        return record;
+    }
+
+    private static ControlRecord decodeUnwrapped(byte[] value) {
         WireReader reader = new WireReader("control record", value, MAX_FORMAT_VERSION);
         int type = reader.readCount();
         if (type >= FIRST_OPTIONAL_TYPE) {
@@ -162,11 +247,18 @@ public final class ControlCodec {
                 new Identity(
                         reader.readString(),
                         readMap(reader, name -> new PinnedTopic(reader.readUuid(), reader.readCount())),
-                        readMap(
-                                reader,
-                                name -> new StoreDefinition(
-                                        name, reader.readEnum(StoreDefinition.Kind.class), reader.readLong())));
+                        readStores(reader));
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
+            case LEVEL_HOLD -> new LevelHold();
+            case MEMBER ->
+                new Member(
+                        reader.readWorker(),
+                        reader.readString(),
+                        reader.readCount(),
+                        reader.readList(() -> readDefinition(reader)).stream()
+                                .findFirst()
+                                .orElse(null));
+            case PROPOSAL -> new Proposal(reader.readCount(), reader.readUuid(), readDefinition(reader));
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };
         reader.checkEnd();
@@ -180,6 +272,16 @@ public final class ControlCodec {
                             .orElse(List.of()));
         }
         return record;
+    }
+
+    private static Definition readDefinition(WireReader reader) {
+        return new Definition(readMap(reader, name -> reader.readEnum(Definition.TopicRole.class)), readStores(reader));
+    }
+
+    private static SortedMap<String, StoreDefinition> readStores(WireReader reader) {
+        return readMap(
+                reader,
+                name -> new StoreDefinition(name, reader.readEnum(StoreDefinition.Kind.class), reader.readLong()));
     }
 
     private static <V> SortedMap<String, V> readMap(WireReader reader, Function<String, V> readValue) {

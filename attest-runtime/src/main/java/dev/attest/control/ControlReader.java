@@ -5,6 +5,8 @@ import dev.attest.log.Log;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.PositionLostException;
+import dev.attest.runtime.Backoff;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
@@ -13,21 +15,30 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Follows the control topic. One thread calls {@link #poll}; the view is thread-safe. */
+/** Follows the control topic, and continues at its position after a failure. One thread calls {@link #poll}; the view is thread-safe. */
 public final class ControlReader implements ControlView, AutoCloseable {
     /** Below the topic's {@code delete.retention.ms}: a reader that was idle for longer can miss tombstones. */
     private static final long RELOAD_AFTER_MS = 600_000;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlReader.class);
+    private static final InputPosition LOG_START = new InputPosition(LogReader.EARLIEST, -1);
+
     private final Log log;
     private final TopicPartition partition;
     private final Scheduling scheduling;
-    private final LogReader reader;
+    private final Backoff backoff = new Backoff(100, 2_000);
     private volatile ControlState visible = new ControlState();
     private ControlState loading = visible;
-    private Cursor cursor;
+    private InputPosition nextPosition = LOG_START;
+    private LogReader reader;
+    private @Nullable Cursor cursor;
     private @Nullable Request<OffsetRange> endRequest;
     private volatile @Nullable String cursorFailure;
+    private int lostPositionCount;
+    private long reopenAtMs;
     private long lastBatchMs;
 
     public ControlReader(Log log, TopicPartition partition, Scheduling scheduling) {
@@ -35,13 +46,13 @@ public final class ControlReader implements ControlView, AutoCloseable {
         this.partition = partition;
         this.scheduling = scheduling;
         reader = log.openReader(LogReader.Purpose.CONTROL);
+        lastBatchMs = scheduling.getNowMs();
         cursor = openCursor();
     }
 
     private Cursor openCursor() {
-        lastBatchMs = scheduling.getNowMs();
         requestEnd();
-        return reader.openCursor(partition, new InputPosition(LogReader.EARLIEST, -1), scheduling::wake);
+        return reader.openCursor(partition, nextPosition, scheduling::wake);
     }
 
     /** Makes {@link #isCaughtUp} false until the reader has passed the log end as of now. */
@@ -60,30 +71,80 @@ public final class ControlReader implements ControlView, AutoCloseable {
 
     /** Applies the fetched records and reports each changed partition. */
     public void poll(IntConsumer onTaskChanged) {
-        if (cursorFailure != null) {
+        Cursor current = prepareCursor();
+        if (current == null) {
             return;
         }
-        if (scheduling.getNowMs() - lastBatchMs > RELOAD_AFTER_MS) {
-            cursor.close();
-            loading = new ControlState();
-            loading.raiseFeatureLevel(visible.getFeatureLevel());
-            cursor = openCursor();
-        }
         try {
-            for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
+            for (Cursor.Batch batch = current.poll(); batch != null; batch = current.poll()) {
                 lastBatchMs = scheduling.getNowMs();
+                nextPosition = batch.next();
                 loading.apply(batch, loading == visible ? onTaskChanged : changed -> {});
             }
         } catch (LogException e) {
-            cursorFailure = "cannot read " + partition.topic() + ", so claims can be missing: " + e.getMessage()
-                    + ". Restart the worker after repairing the log";
+            handleFailure(e);
+            return;
         }
-        if (endRequest != null && endRequest.poll() && hasRead(endRequest.getResult())) {
+        boolean isFetching = cursorFailure == null || current.getEndOffset() >= 0;
+        if (endRequest != null && endRequest.poll() && hasRead(endRequest.getResult()) && isFetching) {
             endRequest = null;
             if (loading != visible) {
                 visible = loading;
                 visible.listPartitions().forEach(onTaskChanged::accept);
             }
+            if (cursorFailure != null) {
+                LOGGER.info("Reading {} works again", partition.topic());
+                cursorFailure = null;
+                lostPositionCount = 0;
+            }
+        }
+    }
+
+    /** Returns the cursor, which is a new one after a failure or a long idle time, or null during a backoff. */
+    private @Nullable Cursor prepareCursor() {
+        if (cursor == null) {
+            if (isLogDamaged() || !scheduling.hasReached(reopenAtMs)) {
+                return null;
+            }
+            // The failure can lie in the reader's connections or its thread.
+            reader.close();
+            reader = log.openReader(LogReader.Purpose.CONTROL);
+        }
+        if (scheduling.getNowMs() - lastBatchMs > RELOAD_AFTER_MS) {
+            closeCursor();
+            loading = new ControlState();
+            loading.raiseFeatureLevel(visible.getFeatureLevel());
+            nextPosition = LOG_START;
+            lastBatchMs = scheduling.getNowMs();
+        }
+        if (cursor == null) {
+            cursor = openCursor();
+        }
+        return cursor;
+    }
+
+    private void handleFailure(LogException failure) {
+        closeCursor();
+        reopenAtMs = scheduling.getNowMs() + backoff.recordFailure(scheduling.getNowMs());
+        scheduling.scheduleStep(Math.max(0, reopenAtMs - scheduling.getNowMs()));
+        lostPositionCount += failure instanceof PositionLostException ? 1 : 0;
+        String message = "cannot read " + partition.topic() + ", so claims can be missing: " + failure.getMessage()
+                + (isLogDamaged() ? ". Restart the worker after repairing the log" : ". The worker keeps trying");
+        if (!message.equals(cursorFailure)) {
+            LOGGER.error("Processing stops: {}", message);
+        }
+        cursorFailure = message;
+    }
+
+    /** Returns whether a second cursor has confirmed that the log lost records. Nobody would fence their claims. */
+    private boolean isLogDamaged() {
+        return lostPositionCount >= 2;
+    }
+
+    private void closeCursor() {
+        if (cursor != null) {
+            cursor.close();
+            cursor = null;
         }
     }
 
@@ -122,8 +183,23 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public boolean isLevelHeld() {
+        return visible.isLevelHeld();
+    }
+
+    @Override
+    public @Nullable Agreement getAgreement() {
+        return visible.getAgreement();
+    }
+
+    @Override
+    public Roster getRoster() {
+        return visible.getRoster();
+    }
+
+    @Override
     public void close() {
-        cursor.close();
+        closeCursor();
         reader.close();
     }
 }

@@ -65,6 +65,41 @@ public sealed interface ControlRecord {
     /** Raises the feature level. Each level has its own key and is never tombstoned; the highest one counts. */
     record Level(FeatureLevel level) implements ControlRecord {}
 
+    /** Keeps the feature level from rising until an operator writes its tombstone. */
+    record LevelHold() implements ControlRecord {}
+
+    /**
+     * What one worker process supports. A tombstone removes the worker from the application.
+     *
+     * @param maxLevel the number of the highest feature level that the worker agrees to
+     * @param definition null for a worker of format version 1, whose record another worker writes
+     */
+    record Member(
+            WorkerId worker,
+            String name,
+            int maxLevel,
+            @Nullable Definition definition) implements ControlRecord {
+        public static Member createVersion1(WorkerId worker) {
+            return new Member(worker, "", 1, null);
+        }
+
+        public boolean isVersion1() {
+            return definition == null;
+        }
+
+        /** Returns the start of the directory ID. */
+        public String getShortId() {
+            return worker.directoryId().toString().substring(0, 8);
+        }
+
+        public String getDisplayName() {
+            return name.isEmpty() ? getShortId() : name + " (" + getShortId() + ")";
+        }
+    }
+
+    /** Proposes the application's definition number {@code epoch}. The first proposal of each epoch counts. */
+    record Proposal(int epoch, UUID nonce, Definition definition) implements ControlRecord {}
+
     /** A record of a later release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}
 

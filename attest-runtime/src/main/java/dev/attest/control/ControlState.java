@@ -28,13 +28,17 @@ import org.jspecify.annotations.Nullable;
 public final class ControlState implements ControlView {
     private static final int RECENT_BEACON_COUNT = 8;
 
-    private final Map<String, Logged<?>> recordsByKey = new HashMap<>();
+    private final Map<String, Logged<ControlRecord>> recordsByKey = new HashMap<>();
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
+    private final Roster roster = new Roster();
+    private final List<Logged<Definition>> definitions = new ArrayList<>();
     private volatile List<Identity> identities = List.of();
     private volatile List<Logged<Beacon>> beacons = List.of();
     private volatile @Nullable String readError;
     private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
+    private volatile boolean isLevelHeld;
+    private volatile @Nullable Agreement agreement;
     private volatile long position;
     private volatile long taskChangePosition;
 
@@ -43,11 +47,20 @@ public final class ControlState implements ControlView {
         SortedSet<Integer> changedPartitions = new TreeSet<>();
         for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
             String key = new String(record.key(), StandardCharsets.UTF_8);
-            Logged<?> added = decodeRecord(key, record);
-            Logged<?> removed = added == null ? recordsByKey.remove(key) : recordsByKey.put(key, added);
-            Logged<?> affected = added == null ? removed : added;
+            if (recordsByKey.containsKey(ControlCodec.getSupersedingKey(key))) {
+                continue;
+            }
+            Logged<ControlRecord> added = decodeRecord(key, record);
+            Logged<ControlRecord> removed = added == null ? recordsByKey.remove(key) : recordsByKey.put(key, added);
+            Logged<ControlRecord> affected = added == null ? removed : added;
             if (affected != null) {
                 replaceRecord(affected, added != null, changedPartitions);
+                if (mayChangeAgreement(affected.value())) {
+                    updateAgreement(record.offset());
+                }
+            }
+            if (added != null && featureLevel == FeatureLevel.LEVEL_1) {
+                observeWorkers(added.value());
             }
         }
         readError = errorsByKey.isEmpty() ? null : errorsByKey.get(errorsByKey.firstKey());
@@ -58,7 +71,7 @@ public final class ControlState implements ControlView {
         changedPartitions.forEach(onTaskChanged::accept);
     }
 
-    private @Nullable Logged<?> decodeRecord(String key, ConsumerRecord<byte[], byte[]> record) {
+    private @Nullable Logged<ControlRecord> decodeRecord(String key, ConsumerRecord<byte[], byte[]> record) {
         errorsByKey.remove(key);
         try {
             return record.value() == null
@@ -71,7 +84,7 @@ public final class ControlState implements ControlView {
         }
     }
 
-    private void replaceRecord(Logged<?> logged, boolean isLive, Set<Integer> changedPartitions) {
+    private void replaceRecord(Logged<ControlRecord> logged, boolean isLive, Set<Integer> changedPartitions) {
         ControlRecord record = logged.value();
         if (record instanceof Claim claim) {
             TaskControl task = getTask(claim.partition());
@@ -120,12 +133,66 @@ public final class ControlState implements ControlView {
             beacons = isLive ? List.copyOf(recent) : List.of();
         } else if (record instanceof ControlRecord.Level level) {
             raiseFeatureLevel(level.level());
+        } else if (record instanceof ControlRecord.LevelHold) {
+            isLevelHeld = isLive;
+        } else if (record instanceof ControlRecord.Member member) {
+            roster.setMember(member.worker(), isLive ? member : null);
+        } else if (record instanceof ControlRecord.Proposal proposal) {
+            if (isLive && proposal.epoch() == definitions.size() + 1) {
+                definitions.add(new Logged<>(proposal.definition(), logged.offset()));
+            }
         } else if (record instanceof Identity identity) {
             identities = Stream.concat(
                             identities.stream().filter(other -> !other.equals(identity)),
                             isLive ? Stream.of(identity) : Stream.empty())
                     .toList();
         }
+    }
+
+    private void observeWorkers(ControlRecord record) {
+        if (record instanceof Claim claim && claim.placementOffset() >= 0) {
+            // An operator's claim cites no placement.
+            roster.observeOwner(claim.worker());
+        } else if (record instanceof Placement placement) {
+            Stream.ofNullable(placement.owner()).forEach(roster::observeOwner);
+            placement.standbys().forEach(roster::observeStandby);
+        }
+    }
+
+    private static boolean mayChangeAgreement(ControlRecord record) {
+        return record instanceof Identity
+                || record instanceof ControlRecord.Proposal
+                || record instanceof ControlRecord.Member;
+    }
+
+    private void updateAgreement(long offset) {
+        if (definitions.isEmpty()) {
+            return;
+        }
+        Agreement previous = agreement;
+        // A worker of format version 1 would not apply another worker's window.
+        List<Definition> proposed = roster.mayVersion1WorkerRun(featureLevel) ? List.of() : roster.listDefinitions();
+        Agreement next = new Agreement(definitions, identities, proposed, offset);
+        if (previous == null
+                || previous.getEpoch() != next.getEpoch()
+                || !previous.getDefinition().equals(next.getDefinition())) {
+            agreement = next;
+        }
+    }
+
+    @Override
+    public boolean isLevelHeld() {
+        return isLevelHeld;
+    }
+
+    @Override
+    public @Nullable Agreement getAgreement() {
+        return agreement;
+    }
+
+    @Override
+    public Roster getRoster() {
+        return roster;
     }
 
     void raiseFeatureLevel(FeatureLevel level) {

@@ -2,6 +2,7 @@ package dev.attest.control;
 
 import dev.attest.store.FeatureLevel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The control topic, as far as this process has read it. Thread-safe. */
 public interface ControlView {
@@ -20,7 +21,14 @@ public interface ControlView {
     List<ControlRecord.Identity> getIdentities();
 
     /** Returns which formats may be written. It never decreases. */
-    default FeatureLevel getFeatureLevel() {
-        return FeatureLevel.LEVEL_1;
-    }
+    FeatureLevel getFeatureLevel();
+
+    /** Returns whether an operator keeps the feature level from rising. */
+    boolean isLevelHeld();
+
+    /** Returns the same instance until the agreement changes, and null before the first definition. */
+    @Nullable
+    Agreement getAgreement();
+
+    Roster getRoster();
 }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares identity records with the log and with an application. */
@@ -28,6 +30,34 @@ public final class Identities {
         return new Identity(description.clusterId(), pinnedTopics, definitions);
     }
 
+    /**
+     * Returns {@code actual} with the pinned partition count of each output that has grown since. Results keep going to
+     * the partitions that it had, so a key's results stay in order.
+     */
+    public static Identity ignoreOutputGrowth(Identity actual, List<Identity> identities, Predicate<String> isOutput) {
+        SortedMap<String, PinnedTopic> topics = new TreeMap<>(actual.topics());
+        for (Identity identity : identities) {
+            topics.replaceAll((name, topic) -> {
+                PinnedTopic pinned = identity.topics().getOrDefault(name, topic);
+                return isOutput.test(name)
+                                && pinned.id().equals(topic.id())
+                                && pinned.partitionCount() < topic.partitionCount()
+                        ? pinned
+                        : topic;
+            });
+        }
+        return new Identity(actual.clusterId(), topics, actual.stores());
+    }
+
+    /** Returns the identity of the described topics without stores, for a tool that takes the roles from {@code control}. */
+    public static Identity createLogIdentity(Topics topics, LogDescription description, ControlView control) {
+        Agreement agreement = control.getAgreement();
+        return ignoreOutputGrowth(
+                createIdentity(topics, description, List.of()),
+                control.getIdentities(),
+                topic -> agreement != null && agreement.getDefinition().isOnlyOutput(topic));
+    }
+
     /** Returns how the log differs from {@code pinned} in the topics that both name, or null. */
     public static @Nullable String findLogChange(Identity pinned, Identity actual) {
         if (!pinned.clusterId().equals(actual.clusterId())) {
@@ -40,7 +70,7 @@ public final class Identities {
                 return "topic " + entry.getKey() + " was recreated: its ID is " + topic.id()
                         + ", but the identity record pins " + expected.id();
             }
-            if (expected.partitionCount() != topic.partitionCount()) {
+            if (expected.partitionCount() < topic.partitionCount()) {
                 return "topic " + entry.getKey() + " has " + topic.partitionCount()
                         + " partitions, but the identity record pins " + expected.partitionCount();
             }
@@ -55,8 +85,12 @@ public final class Identities {
                 return "it has used topic " + topic + ", which this worker does not name";
             }
         }
-        for (StoreDefinition store : pinned.stores().values()) {
-            StoreDefinition defined = actual.stores().get(store.name());
+        return findStoreChange(pinned.stores(), actual.stores());
+    }
+
+    static @Nullable String findStoreChange(Map<String, StoreDefinition> pinned, Map<String, StoreDefinition> actual) {
+        for (StoreDefinition store : pinned.values()) {
+            StoreDefinition defined = actual.get(store.name());
             if (defined == null || defined.kind() != store.kind()) {
                 return "its state has the " + store.kind() + " store '" + store.name() + "', which this worker "
                         + (defined == null ? "does not define" : "defines as " + defined.kind());
@@ -65,16 +99,12 @@ public final class Identities {
         return null;
     }
 
-    /** Returns the store of {@code pinned} whose entries {@code actual} would expire earlier, or null. */
-    static @Nullable String findShorterWindow(Identity pinned, Identity actual) {
-        for (StoreDefinition store : pinned.stores().values()) {
-            long windowSeconds =
-                    actual.stores().getOrDefault(store.name(), store).windowSeconds();
-            if (windowSeconds < store.windowSeconds()) {
-                return "store '" + store.name() + "' has had a window of " + store.windowSeconds()
-                        + " s, but this worker's is " + windowSeconds + " s";
-            }
-        }
-        return null;
+    /** Returns the longest window that {@code identities} give the store, or 0. */
+    static long getPinnedWindowSeconds(List<Identity> identities, String storedName) {
+        return identities.stream()
+                .flatMap(identity -> Stream.ofNullable(identity.stores().get(storedName)))
+                .mapToLong(StoreDefinition::windowSeconds)
+                .max()
+                .orElse(0);
     }
 }

@@ -2,37 +2,63 @@ package dev.attest.control;
 
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.Member;
 import dev.attest.log.Log;
-import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
-import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Puts a starting worker's identity on the control topic. A changelog with records but no identity means that the
- * control topic was lost, and the claims with it.
+ * Admits a starting worker, or refuses it before it has written anything. A worker pins its topics only once its
+ * definition is the agreed one, so one that differs cannot affect the others.
  */
-final class IdentityRegistration {
+final class IdentityRegistration implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IdentityRegistration.class);
+
     private final Log log;
     private final Topics topics;
+    private final Member member;
+    private final Definition own;
     private final ControlReader control;
     private final Scheduling scheduling;
-    private @Nullable List<Request<OffsetRange>> changelogRequests;
-    private @Nullable Request<Long> appendRequest;
+    private final RegistrationContext context;
+    private final Reconciler reconciler;
+    private final MemberRegistration membership;
+    private @Nullable FirstStartCheck firstStartCheck;
+    private @Nullable DefinitionMigration migration;
     private @Nullable Identity registered;
     private @Nullable String fault;
-    private boolean hasSeenChangelogRecords;
+    private @Nullable Agreement handledAgreement;
+    private volatile @Nullable Agreement runnableAgreement;
+    private boolean isChecked;
+    private boolean isAdmitted;
 
-    IdentityRegistration(Log log, Topics topics, ControlReader control, Scheduling scheduling) {
+    IdentityRegistration(
+            Log log, Topics topics, ControlReader control, Scheduling scheduling, RegistrationContext context) {
         this.log = log;
         this.topics = topics;
+        member = context.member();
         this.control = control;
         this.scheduling = scheduling;
+        this.context = context;
+        own = Objects.requireNonNull(member.definition());
+        ControlWriter writer = new ControlWriter(log, topics.getControl());
+        reconciler = new Reconciler(writer, control, scheduling);
+        membership = new MemberRegistration(member, writer, control, scheduling);
+    }
+
+    static ConfigurationException createRefusal(Topics topics, String conflict) {
+        return new ConfigurationException(
+                "Cannot join application '" + topics.applicationId() + "': " + conflict
+                        + ". Topics and stores can be added, and an addition rolled back, but not otherwise removed or changed; restore the definition, use another application ID, or run 'attest reset'");
     }
 
     @Nullable
@@ -46,69 +72,172 @@ final class IdentityRegistration {
         return registered;
     }
 
-    /** Returns whether {@code actual}, which matches the log of every live identity, is registered. */
-    boolean poll(Identity actual) {
-        if (registered != null) {
-            return true;
-        }
-        if (!control.isCaughtUp()) {
-            return false;
-        }
-        List<Identity> identities = control.getIdentities();
-        if (identities.isEmpty() && !isFirstStart(actual)) {
-            return false;
-        }
-        fault = null;
-        for (Identity pinned : identities) {
-            String change = Identities.findApplicationChange(pinned, actual);
-            if (change != null) {
-                throw new ConfigurationException(
-                        "Cannot join application '" + topics.applicationId() + "': " + change
-                                + ". Topics and stores can be added but not removed or changed; restore the definition, use another application ID, or run 'attest reset'");
-            }
-            String shorter = Identities.findShorterWindow(pinned, actual);
-            if (shorter != null) {
-                throw new ConfigurationException(
-                        "Cannot join application '" + topics.applicationId() + "': " + shorter
-                                + ", which would expire entries for good. Restore the window, or run 'attest recover unpin-windows' to shorten it");
-            }
-        }
-        if (identities.contains(actual)) {
-            registered = actual;
-        } else if (appendRequest == null) {
-            ControlWriter writer = new ControlWriter(log, topics.getControl());
-            appendRequest = new Request<>("write the identity record", scheduling, () -> writer.append(actual));
-        } else {
-            appendRequest.poll();
-        }
-        return registered != null;
+    /** Returns whether the worker may join the others. */
+    boolean isAdmitted() {
+        return isAdmitted;
     }
 
-    private boolean isFirstStart(Identity actual) {
-        if (hasSeenChangelogRecords) {
+    /** Returns the agreement, or null unless it has this worker's topics and stores and they are pinned. Thread-safe. */
+    @Nullable
+    Agreement getRunnableAgreement() {
+        return runnableAgreement;
+    }
+
+    /**
+     * Advances the registration of {@code actual}, which matches the log of every live identity.
+     *
+     * @throws ConfigurationException if the worker's definition cannot follow the application's
+     */
+    @SuppressWarnings("ReferenceEquality") // The view returns the same instance until the agreement changes.
+    void poll(Identity actual) {
+        if (!control.isCaughtUp() || !checkControlTopic(actual)) {
+            return;
+        }
+        Agreement agreement = control.getAgreement();
+        if (agreement == null) {
+            runnableAgreement = null;
+            proposeFirstDefinition(actual);
+            isAdmitted |= migration != null && migration.isInconclusive() && membership.poll();
+            return;
+        }
+        close();
+        if (!isChecked) {
+            checkDefinition(agreement);
+            isChecked = true;
+        }
+        if (agreement != handledAgreement && adoptAgreement(agreement, actual)) {
+            handledAgreement = agreement;
+            logDifference(agreement);
+        }
+        isAdmitted |= membership.poll() && agreement == handledAgreement;
+    }
+
+    /** Returns whether the control topic is known to hold every live claim. */
+    private boolean checkControlTopic(Identity actual) {
+        fault = null;
+        if (!control.getIdentities().isEmpty()) {
+            firstStartCheck = null;
+            return true;
+        }
+        if (firstStartCheck == null) {
+            firstStartCheck =
+                    new FirstStartCheck(log, topics.getChangelog(), getTaskCount(actual), control, scheduling);
+        }
+        FirstStartCheck.Result result = firstStartCheck.poll();
+        if (result == FirstStartCheck.Result.CONTROL_TOPIC_LOST) {
             fault = topics.getChangelog() + " has records, but "
                     + topics.getControl().topic()
                     + " has no identity record: the control topic was recreated or emptied. Run 'attest recover' for the options";
+        }
+        return result == FirstStartCheck.Result.FIRST_START;
+    }
+
+    private void proposeFirstDefinition(Identity actual) {
+        if (!reconciler.pollReady()) {
+            return;
+        }
+        List<Identity> identities = control.getIdentities();
+        if (identities.isEmpty()
+                && !control.isLevelHeld()
+                && control.getFeatureLevel().getNumber() < member.maxLevel()) {
+            reconciler.append(new ControlRecord.Level(FeatureLevel.fromNumber(member.maxLevel())));
+            return;
+        }
+        Definition first = identities.isEmpty() ? own : pollMigration(identities, actual);
+        if (first != null) {
+            reconciler.append(new ControlRecord.Proposal(1, context.nonces().get(), first));
+        }
+    }
+
+    private @Nullable Definition pollMigration(List<Identity> identities, Identity actual) {
+        if (migration == null) {
+            for (Identity pinned : identities) {
+                String change = Identities.findApplicationChange(pinned, actual);
+                if (change != null) {
+                    throw createRefusal(topics, change);
+                }
+            }
+            own.stores().values().forEach(store -> checkWindow(store, store.name()));
+            migration = new DefinitionMigration(
+                    topics, own, () -> context.inputSearches().apply(getTaskCount(actual)), scheduling);
+        }
+        return migration.poll(identities);
+    }
+
+    private void checkDefinition(Agreement agreement) {
+        String conflict = agreement.findConflict(own);
+        if (conflict != null) {
+            throw createRefusal(topics, conflict);
+        }
+        own.stores().values().stream()
+                .filter(store -> agreement.getDefinition().stores().containsKey(store.name()))
+                .forEach(store -> checkWindow(store, agreement.getStoredName(store.name())));
+    }
+
+    private void checkWindow(StoreDefinition store, String storedName) {
+        long pinnedSeconds = Identities.getPinnedWindowSeconds(control.getIdentities(), storedName);
+        if (store.windowSeconds() < pinnedSeconds) {
+            throw new ConfigurationException(
+                    "Cannot join application '" + topics.applicationId() + "': store '"
+                            + store.name() + "' has had a window of " + pinnedSeconds + " s, but this worker's is "
+                            + store.windowSeconds()
+                            + " s, which would expire entries for good. Restore the window, or run 'attest recover unpin-windows' to shorten it");
+        }
+    }
+
+    /** Returns whether nothing remains to be written for {@code agreement}. */
+    private boolean adoptAgreement(Agreement agreement, Identity actual) {
+        if (!own.hasSameParts(agreement.getDefinition())) {
+            runnableAgreement = null;
+            return true;
+        }
+        Identity expected = new Identity(actual.clusterId(), actual.topics(), listPinnedStores(agreement));
+        if (!control.getIdentities().contains(expected)) {
+            if (reconciler.pollReady()) {
+                reconciler.append(expected);
+            }
             return false;
         }
-        if (changelogRequests == null) {
-            int partitionCount = Objects.requireNonNull(actual.topics().get(topics.getChangelog()))
-                    .partitionCount();
-            changelogRequests = IntStream.range(0, partitionCount)
-                    .mapToObj(index -> new TopicPartition(topics.getChangelog(), index))
-                    .map(partition ->
-                            new Request<>("find the end of " + partition, scheduling, () -> log.getOffsets(partition)))
-                    .toList();
+        // A topic that a rollback removed may be deleted or recreated.
+        control.getIdentities().stream()
+                .filter(identity -> identity.topics().keySet().stream().anyMatch(agreement::hasRemovedTopic))
+                .forEach(reconciler::appendTombstone);
+        registered = expected;
+        runnableAgreement = agreement;
+        return true;
+    }
+
+    /** A window is pinned once all workers have it, unless this worker is part of a deployment that shortens it. */
+    private SortedMap<String, StoreDefinition> listPinnedStores(Agreement agreement) {
+        SortedMap<String, StoreDefinition> stores = new TreeMap<>();
+        agreement.listStoredStores().forEach(store -> stores.put(store.name(), store));
+        for (StoreDefinition store : own.stores().values()) {
+            String name = agreement.getStoredName(store.name());
+            long commonSeconds = agreement.getRecordedDefinition().getWindowSeconds(store);
+            stores.put(name, new StoreDefinition(name, store.kind(), Math.min(store.windowSeconds(), commonSeconds)));
         }
-        if (changelogRequests.stream().filter(Request::poll).count() < changelogRequests.size()) {
-            return false;
+        return stores;
+    }
+
+    private void logDifference(Agreement agreement) {
+        if (!own.equals(agreement.getDefinition())) {
+            LOGGER.warn(
+                    "This worker's definition {}. That takes effect when all workers have it; until then this worker {}. See 'attest upgrade'",
+                    own.describeChange(agreement.getDefinition()),
+                    runnableAgreement == null ? "runs no task" : "applies the windows that the others do");
         }
-        hasSeenChangelogRecords = changelogRequests.stream()
-                .anyMatch(request -> request.getResult().end() > 0);
-        if (hasSeenChangelogRecords) {
-            // Another worker may have started meanwhile. Its identity record precedes its first changelog record.
-            control.requestEnd();
+    }
+
+    private int getTaskCount(Identity actual) {
+        return Objects.requireNonNull(actual.topics().get(topics.getChangelog()))
+                .partitionCount();
+    }
+
+    @Override
+    public void close() {
+        if (migration != null) {
+            migration.close();
+            migration = null;
         }
-        return !hasSeenChangelogRecords;
     }
 }

@@ -4,6 +4,7 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
+import dev.attest.log.Topics;
 import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Checks that the log is still the one that the identity records pin, with safe settings: at start, periodically, and
  * when a task asks. While a check fails, no task runs. One thread calls {@link #poll}; the rest is thread-safe.
  */
-public final class LogMonitor {
+public final class LogMonitor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogMonitor.class);
     private static final long RECHECK_INTERVAL_MS = 1_000;
 
@@ -36,6 +37,7 @@ public final class LogMonitor {
     private volatile @Nullable String fault;
     private volatile long faultSinceMs = Long.MAX_VALUE;
     private volatile boolean isStarted;
+    private volatile boolean isAwaitingAgreement;
     private @Nullable Request<LogDescription> topicsRequest;
     private @Nullable Request<List<String>> settingsRequest;
     private @Nullable Identity actual;
@@ -45,13 +47,19 @@ public final class LogMonitor {
     private long startedTicket;
     private long lastCheckMs;
 
-    public LogMonitor(Log log, Program program, ControlReader control, Scheduling scheduling, long intervalMs) {
+    public LogMonitor(
+            Log log,
+            Program program,
+            ControlReader control,
+            Scheduling scheduling,
+            long intervalMs,
+            RegistrationContext context) {
         this.log = log;
         this.program = program;
         this.control = control;
         this.scheduling = scheduling;
         this.intervalMs = intervalMs;
-        registration = new IdentityRegistration(log, program.getTopics(), control, scheduling);
+        registration = new IdentityRegistration(log, program.getTopics(), control, scheduling, context);
         lastCheckMs = scheduling.getNowMs();
     }
 
@@ -81,6 +89,25 @@ public final class LogMonitor {
                 getDescription().topics().get(program.getTopics().getChangelog()));
     }
 
+    /** Returns the partition count that {@code topic} had when the application first used it. Requires {@link #isStarted}. */
+    public int getPinnedPartitionCount(String topic) {
+        Identity described = Identities.createIdentity(program.getTopics(), getDescription(), List.of());
+        return Objects.requireNonNull(ignoreOutputGrowth(described).topics().get(topic))
+                .partitionCount();
+    }
+
+    /** Returns whether this worker must get no task, because not all workers have its topics and stores. */
+    public boolean isAwaitingAgreement() {
+        return isAwaitingAgreement;
+    }
+
+    /** Returns the control view's agreement if this worker may run tasks under it, and else null. */
+    @SuppressWarnings("ReferenceEquality") // The view returns the same instance until the agreement changes.
+    public @Nullable Agreement getRunnableAgreement() {
+        Agreement agreement = registration.getRunnableAgreement();
+        return agreement == control.getAgreement() ? agreement : null;
+    }
+
     /** Asks for a new comparison of the topics, and returns a ticket for {@link #hasPassed}. */
     public long requestCheck() {
         long ticket = requestedTicket.incrementAndGet();
@@ -99,6 +126,7 @@ public final class LogMonitor {
      * @throws ConfigurationException if the application has dropped a topic or a store
      */
     public boolean poll() {
+        Agreement previousAgreement = registration.getRunnableAgreement();
         startDueChecks();
         if (settingsRequest != null && settingsRequest.poll()) {
             List<String> findings = settingsRequest.getResult();
@@ -116,14 +144,17 @@ public final class LogMonitor {
         String newFault = topicsFault != null ? topicsFault : settingsFault;
         boolean isRegistered = false;
         if (newFault == null && actual != null && control.getFault() == null) {
-            isRegistered = registration.poll(actual);
+            registration.poll(actual);
+            isRegistered = registration.isAdmitted();
             newFault = registration.getFault();
         }
-        if (newFault == null && isStarted && registration.getRegistered() == null) {
+        if (newFault == null && isStarted && !registration.isAdmitted()) {
             // A barrier that preceded the first identity record would look like a lost control topic.
             newFault = Objects.requireNonNullElse(fault, "this worker's identity is not registered yet");
         }
-        boolean hasChanged = publishFault(newFault);
+        boolean hasChanged =
+                publishFault(newFault) || !Objects.equals(previousAgreement, registration.getRunnableAgreement());
+        isAwaitingAgreement = registration.isAdmitted() && registration.getRunnableAgreement() == null;
         faultSinceMs = getFault() == null ? Long.MAX_VALUE : Math.min(faultSinceMs, scheduling.getNowMs());
         if (isRegistered && topicsRequest == null && checkedTicket < startedTicket) {
             checkedTicket = startedTicket;
@@ -183,8 +214,9 @@ public final class LogMonitor {
 
     private void compareIdentities() {
         comparedIdentities = control.getIdentities();
-        Identity current = actual;
-        if (current != null) {
+        if (actual != null) {
+            Identity current = ignoreOutputGrowth(actual);
+            actual = current;
             topicsFault = Stream.concat(comparedIdentities.stream(), Stream.ofNullable(registration.getRegistered()))
                     .map(pinned -> Identities.findLogChange(pinned, current))
                     .filter(Objects::nonNull)
@@ -192,6 +224,19 @@ public final class LogMonitor {
                     .map(change -> change + ". Run 'attest recover' for the options")
                     .orElse(null);
         }
+    }
+
+    private Identity ignoreOutputGrowth(Identity described) {
+        Topics topics = program.getTopics();
+        return Identities.ignoreOutputGrowth(
+                described,
+                control.getIdentities(),
+                topic -> topics.outputs().contains(topic) && !topics.inputs().contains(topic));
+    }
+
+    @Override
+    public void close() {
+        registration.close();
     }
 
     private boolean publishFault(@Nullable String newFault) {

@@ -1,4 +1,4 @@
 package dev.attest.control;
 
 /** A control record and its offset. */
-public record Logged<T extends ControlRecord>(T value, long offset) {}
+public record Logged<T>(T value, long offset) {}

@@ -9,6 +9,10 @@ import java.util.UUID;
  * @param processId random for each start
  */
 public record WorkerId(UUID directoryId, UUID processId) {
+    public boolean hasSameDirectory(WorkerId other) {
+        return directoryId.equals(other.directoryId);
+    }
+
     // The generated methods call method handles, which are slow to link and to interpret on the failover path.
     @Override
     public boolean equals(Object other) {

@@ -26,22 +26,41 @@ public final class ApplicationProgram implements Program {
         this.application = application;
         List<String> inputs = new ArrayList<>();
         List<String> managed = new ArrayList<>();
+        List<String> uncompacted = new ArrayList<>();
         for (Application.InputBinding<?, ?> input : application.inputs()) {
             String name = input.topic().resolveName(applicationId);
             inputs.add(name);
             if (input.topic().isManaged()) {
                 managed.add(name);
             }
+            if (!input.isTable()) {
+                uncompacted.add(name);
+            }
         }
+        application.outputs().stream()
+                .filter(output -> !output.mayBeCompacted())
+                .forEach(output -> uncompacted.add(output.topic().resolveName(applicationId)));
         List<String> outputs = Stream.concat(
                         application.outputs().stream()
                                 .map(output -> output.topic().resolveName(applicationId)),
                         Stream.ofNullable(application.deadLetterTopic()))
                 .distinct()
                 .toList();
-        topics = new Topics(applicationId, List.copyOf(inputs), outputs, List.copyOf(managed));
+        topics =
+                new Topics(applicationId, List.copyOf(inputs), outputs, List.copyOf(managed), List.copyOf(uncompacted));
         checkTopicNames(topics);
         stores = StoreLayout.listDefinitions(application);
+    }
+
+    private ApplicationProgram(ApplicationProgram original, List<StoreDefinition> stores) {
+        application = original.application;
+        topics = original.topics;
+        this.stores = stores;
+    }
+
+    @Override
+    public Program withStores(List<StoreDefinition> agreedStores) {
+        return new ApplicationProgram(this, agreedStores);
     }
 
     @Override

@@ -14,11 +14,26 @@ import org.apache.kafka.common.TopicPartition;
  * @param inputs the co-partitioned topics that tasks read, repartition topics included
  * @param outputs the topics that tasks write, repartition and dead-letter topics included
  * @param managed those inputs that the application creates itself, with one partition per task
+ * @param uncompacted the inputs and outputs of which every record is needed, and not only each key's latest
  */
-public record Topics(String applicationId, List<String> inputs, List<String> outputs, List<String> managed) {
+public record Topics(
+        String applicationId,
+        List<String> inputs,
+        List<String> outputs,
+        List<String> managed,
+        List<String> uncompacted) {
+    /** Describes an application without tables. */
+    public Topics(String applicationId, List<String> inputs, List<String> outputs, List<String> managed) {
+        this(applicationId, inputs, outputs, managed, inputs);
+    }
+
     /** Returns the changelog, control and heartbeat topics alone, for a tool that does not know the application. */
     public static Topics createInternal(String applicationId) {
         return new Topics(applicationId, List.of(), List.of(), List.of());
+    }
+
+    public boolean isTable(String topic) {
+        return inputs.contains(topic) && !uncompacted.contains(topic);
     }
 
     public String getChangelog() {

@@ -129,7 +129,8 @@ public final class Election {
     /** Writes a leader heartbeat if one is due. {@code membership} is current. */
     public void writeIfDue(Membership membership, long nowMs) {
         boolean isReadBack = pendingAppend.isDone()
-                && (pendingAppend.isCompletedExceptionally() || pendingAppend.join() <= readOffset);
+                && (pendingAppend.isCompletedExceptionally()
+                        || pendingAppend.join() < context.control().getPosition());
         if (!isReadBack
                 || nowMs - selectedMs < intervalMs / 10
                 || !(isCoordinator() || shouldTakeOver(membership, nowMs))) {

@@ -11,6 +11,9 @@ public interface Program {
 
     List<StoreDefinition> getStores();
 
+    /** Returns this program with {@code stores}, which differ from its own at most in their windows. */
+    Program withStores(List<StoreDefinition> stores);
+
     /** Starts one task on verified state. Calls no user code. */
     Execution startExecution(ExecutionContext context);
 

@@ -121,7 +121,7 @@ public final class DamagedLog implements AutoCloseable {
 
     /** Returns the identity of the topics as they are now, without stores. */
     Identity getActualIdentity() {
-        return Identities.createIdentity(topics, description, List.of());
+        return Identities.createLogIdentity(topics, description, control);
     }
 
     /** Returns a log that can fence and commit. */

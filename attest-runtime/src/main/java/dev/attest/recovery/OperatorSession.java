@@ -4,10 +4,12 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.commit.Participant;
 import dev.attest.commit.Session;
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlView;
 import dev.attest.control.Logged;
+import dev.attest.control.Roster;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
@@ -21,6 +23,7 @@ import dev.attest.runtime.RandomIds;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import java.util.List;
 import java.util.Objects;
@@ -173,6 +176,26 @@ final class OperatorSession implements AutoCloseable {
         @Override
         public List<ControlRecord.Identity> getIdentities() {
             return control.getIdentities();
+        }
+
+        @Override
+        public FeatureLevel getFeatureLevel() {
+            return control.getFeatureLevel();
+        }
+
+        @Override
+        public boolean isLevelHeld() {
+            return control.isLevelHeld();
+        }
+
+        @Override
+        public @Nullable Agreement getAgreement() {
+            return control.getAgreement();
+        }
+
+        @Override
+        public Roster getRoster() {
+            return control.getRoster();
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.attest.runtime;
 
+import dev.attest.store.FeatureLevel;
+
 /**
  * The settings of one worker's runtime.
  *
@@ -10,6 +12,7 @@ package dev.attest.runtime;
  * @param progressTimeoutMs the time without a commit or a processing step after which a live worker's tasks move
  * @param truncationDelayMs the time that the changelog keeps commits which a rebuild no longer needs
  * @param logCheckIntervalMs the interval of the checks on topic identities and broker settings
+ * @param maxFeatureLevel the highest feature level that this worker agrees to
  */
 public record WorkerSettings(
         String applicationId,
@@ -23,4 +26,35 @@ public record WorkerSettings(
         long failureTimeoutMs,
         long progressTimeoutMs,
         long truncationDelayMs,
-        long logCheckIntervalMs) {}
+        long logCheckIntervalMs,
+        FeatureLevel maxFeatureLevel) {
+    /** Describes a worker that agrees to the latest feature level. */
+    public WorkerSettings(
+            String applicationId,
+            String workerName,
+            String zone,
+            int threadCount,
+            int standbyCount,
+            long commitIntervalMs,
+            long writeBufferBytes,
+            long heartbeatIntervalMs,
+            long failureTimeoutMs,
+            long progressTimeoutMs,
+            long truncationDelayMs,
+            long logCheckIntervalMs) {
+        this(
+                applicationId,
+                workerName,
+                zone,
+                threadCount,
+                standbyCount,
+                commitIntervalMs,
+                writeBufferBytes,
+                heartbeatIntervalMs,
+                failureTimeoutMs,
+                progressTimeoutMs,
+                truncationDelayMs,
+                logCheckIntervalMs,
+                FeatureLevel.LATEST);
+    }
+}

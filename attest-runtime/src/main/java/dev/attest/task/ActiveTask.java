@@ -2,6 +2,7 @@ package dev.attest.task;
 
 import dev.attest.changelog.ChainCheck;
 import dev.attest.commit.Participant;
+import dev.attest.control.Agreement;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
@@ -36,6 +37,7 @@ final class ActiveTask implements Participant {
     private final TopicPartition changelog;
     private final int maxPartBytes;
     private final TaskHost host;
+    private final Agreement agreement;
     private final TaskContext context;
     private @Nullable StoreException storeFailure;
     private @Nullable LostTail lostTail;
@@ -48,20 +50,29 @@ final class ActiveTask implements Participant {
     private long enlistedBytes;
 
     ActiveTask(
-            VerifiedState state, TopicPartition changelog, FailedRecords failures, TaskContext context, TaskHost host) {
+            VerifiedState state,
+            Agreement agreement,
+            TopicPartition changelog,
+            FailedRecords failures,
+            TaskContext context,
+            TaskHost host) {
         this.failures = failures;
         this.changelog = changelog;
         this.host = host;
+        this.agreement = agreement;
         this.context = context;
         claim = state.getClaim();
         this.state = state;
         store = state.getStore();
-        buffer = state.takeBuffer();
+        buffer = AgreedStores.mapNames(state.takeBuffer(), agreement);
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         CommitPoint last = store.getLastCommit();
-        InputProgress progress =
-                last == null ? InputProgress.INITIAL : last.header().progress();
+        InputProgress progress = last == null
+                ? InputProgress.INITIAL
+                : AgreedStores.rewindAddedTables(
+                        last.header(), context.program().getTopics(), agreement);
         execution = context.program()
+                .withStores(List.copyOf(agreement.getDefinition().stores().values()))
                 .startExecution(new ExecutionContext(
                         changelog.partition(),
                         buffer,
@@ -77,6 +88,10 @@ final class ActiveTask implements Participant {
 
     SessionClaim getClaim() {
         return claim;
+    }
+
+    Agreement getAgreement() {
+        return agreement;
     }
 
     Execution getExecution() {

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.control.Agreement;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreException;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Queues reads of committed state for the thread that owns the store. */
 public final class CommittedReads {
     private record Read<T>(BiFunction<StateReader, @Nullable CommitPoint, T> function, CompletableFuture<T> result) {
-        void run(TaskStore store) {
+        void run(TaskStore store, Agreement agreement) {
             try {
-                result.complete(function.apply(store.readCommitted(), store.getLastCommit()));
+                result.complete(function.apply(AgreedStores.readCommitted(store, agreement), store.getLastCommit()));
             } catch (RuntimeException e) {
                 result.completeExceptionally(e);
                 if (e instanceof StoreException) {
@@ -34,11 +35,11 @@ public final class CommittedReads {
         return read.result();
     }
 
-    void answerAll(TaskStore store) {
+    void answerAll(TaskStore store, Agreement agreement) {
         for (int count = queue.size(); count > 0; count--) {
             Read<?> read = queue.poll();
             if (read != null) {
-                read.run(store);
+                read.run(store, agreement);
             }
         }
     }

@@ -41,7 +41,7 @@ final class DryRun {
             TaskHost host) {
         this.context = context;
         changelog = new TopicPartition(context.program().getTopics().getChangelog(), partition);
-        buffer = store.openWriteBuffer(context.program().getStores());
+        buffer = AgreedStores.openForDryRun(store, context);
         InputProgress progress =
                 Objects.requireNonNull(store.getLastCommit()).header().progress();
         execution = program.apply(new ExecutionContext(

@@ -11,7 +11,6 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.SharedCall;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -71,8 +70,7 @@ public final class SharedQueries {
 
             @Override
             public int getPinnedPartitionCount(String topic) {
-                return Objects.requireNonNull(monitor.getDescription().topics().get(topic))
-                        .getPartitionCount();
+                return monitor.getPinnedPartitionCount(topic);
             }
         };
     }

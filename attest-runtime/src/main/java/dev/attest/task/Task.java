@@ -3,6 +3,7 @@ package dev.attest.task;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.commit.Session;
+import dev.attest.control.Agreement;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogException;
@@ -173,8 +174,8 @@ public final class Task {
 
     private Phase advance(TaskControl control, TaskHost host, boolean isLeaving) {
         WorkerId worker = context.ownership().worker();
-        boolean isOwner = !isLeaving && control.isOwner(worker);
-        boolean isPlaced = isOwner || (!isLeaving && control.isStandby(worker));
+        boolean isOwner = !isLeaving && control.isOwner(worker) && mayRunUnderAgreement();
+        boolean isPlaced = !isLeaving && (control.isOwner(worker) || control.isStandby(worker));
         if (isOwner && !roles.isOwner()) {
             host.getWarmUp().cancel();
         }
@@ -212,6 +213,14 @@ public final class Task {
         ActiveTask task = ((Running) phase).task();
         // Input that arrives before the last transaction starts does not have to wait for the next owner.
         return !isOwner && task.pollSeal() ? leavePhase(null, host) : advanceRunning(task, host);
+    }
+
+    /** A running task that has an earlier agreement is released, and then claimed again. */
+    private boolean mayRunUnderAgreement() {
+        Agreement agreement = context.monitor().getRunnableAgreement();
+        return agreement != null
+                && !(phase instanceof Running running
+                        && !agreement.equals(running.task().getAgreement()));
     }
 
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
@@ -253,7 +262,11 @@ public final class Task {
     }
 
     private Phase advanceAcquiring(Verifier verifier, TaskHost host) {
-        VerifiedState state = verifier.poll(context.program().getStores());
+        Agreement agreement = context.monitor().getRunnableAgreement();
+        if (agreement == null) {
+            return leavePhase(null, host);
+        }
+        VerifiedState state = verifier.poll(agreement.listStoredStores());
         if (verifier.hasAppendedBarrier()) {
             reporter.markProgress();
         }
@@ -264,11 +277,15 @@ public final class Task {
         if (state == null) {
             return phase;
         }
+        if (!agreement.equals(context.monitor().getRunnableAgreement())
+                || agreement.getOffset() > state.getClaim().getClaimOffset()) {
+            return leavePhase(null, host);
+        }
         verifier.getFollower().close();
         reporter.reportVerdict(
                 Verdict.describeVerified(copy.getLastCommit(), copy.getRebuildReason(), verifier.getReplayedCount()));
         copy.finishRebuild();
-        return new Running(new ActiveTask(state, changelogPartition, failures, context, host));
+        return new Running(new ActiveTask(state, agreement, changelogPartition, failures, context, host));
     }
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
@@ -281,7 +298,7 @@ public final class Task {
         } else {
             reporter.markWaiting(host.getNowMs());
         }
-        reads.answerAll(copy.open());
+        reads.answerAll(copy.open(), task.getAgreement());
         copy.truncateLog();
         return phase;
     }

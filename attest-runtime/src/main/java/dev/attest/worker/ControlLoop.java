@@ -1,8 +1,13 @@
 package dev.attest.worker;
 
+import dev.attest.changelog.CommittedInputSearch;
 import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord.Member;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
+import dev.attest.control.RegistrationContext;
+import dev.attest.control.UpgradeCoordinator;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.membership.MembershipContext;
@@ -21,7 +26,9 @@ import dev.attest.task.TaskContext;
 import dev.attest.task.TaskReporter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -37,6 +44,7 @@ final class ControlLoop extends Loop {
     private static final long BALANCE_INTERVAL_MS = 5_000;
 
     private final ControlReader control;
+    private final UpgradeCoordinator upgrades;
     private final TaskContext context;
     private final RandomGenerator random;
     private final List<TaskLoop> taskLoops;
@@ -58,9 +66,24 @@ final class ControlLoop extends Loop {
         random = environment.random().split();
         control = new ControlReader(log, controlPartition, this);
         WorkerId worker = new WorkerId(environment.directory().getDirectoryId(), RandomIds.createId(random));
-        OwnershipContext ownership =
-                new OwnershipContext(worker, control, new ControlWriter(log, controlPartition), new Fencer(log));
-        LogMonitor monitor = new LogMonitor(log, program, control, this, settings.logCheckIntervalMs());
+        OwnershipContext ownership = new OwnershipContext(
+                worker, control, new ControlWriter(log, controlPartition, control::getFeatureLevel), new Fencer(log));
+        Definition definition = Definition.create(program.getTopics(), program.getStores());
+        Member member = new Member(
+                worker, settings.workerName(), settings.maxFeatureLevel().getNumber(), definition);
+        Supplier<UUID> nonces = () -> RandomIds.createId(random);
+        LogMonitor monitor = new LogMonitor(
+                log,
+                program,
+                control,
+                this,
+                settings.logCheckIntervalMs(),
+                new RegistrationContext(
+                        member,
+                        nonces,
+                        taskCount -> new CommittedInputSearch(
+                                log, program.getTopics().getChangelog(), taskCount, this)));
+        upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces);
         context = new TaskContext(
                 settings,
                 program,
@@ -119,7 +142,8 @@ final class ControlLoop extends Loop {
         for (TaskLoop loop : taskLoops) {
             stalledSinceMs = Math.min(stalledSinceMs, loop.getStalledSinceMs());
         }
-        return new WorkerReport(nowMs - stalledSinceMs, isLeaving, copies);
+        return new WorkerReport(
+                nowMs - stalledSinceMs, isLeaving || context.monitor().isAwaitingAgreement(), copies);
     }
 
     /**
@@ -156,6 +180,9 @@ final class ControlLoop extends Loop {
         }
         if (placement != null && exitAnnouncement == null) {
             scheduleStep(placement.step());
+            if (context.monitor().getFault() == null) {
+                upgrades.poll(placement::listLiveWorkers);
+            }
         }
         if (isLeaving) {
             advanceShutdown();
@@ -225,6 +252,7 @@ final class ControlLoop extends Loop {
             if (placement != null) {
                 placement.close();
             }
+            context.monitor().close();
             control.close();
             getTermination().complete(null);
         }

@@ -3,9 +3,12 @@ package dev.attest.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.log.Topics;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.io.TaggedFields;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -46,6 +49,55 @@ class ControlCodecTest {
                         .toList())
                 .usingRecursiveComparison()
                 .isEqualTo(RECORDS);
+    }
+
+    @Test
+    void recordsThatPrecedeLevel2AreHaltsOfFormatVersion1() {
+        Definition definition = Definition.create(
+                new Topics("app", List.of("in", "both"), List.of("out", "both"), List.of()),
+                List.of(new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 60)));
+        for (ControlRecord record : List.of(
+                new ControlRecord.LevelHold(),
+                ControlRecord.Member.createVersion1(WORKER),
+                new ControlRecord.Member(WORKER, "name", 3, definition),
+                new ControlRecord.Proposal(4, new UUID(5, 6), definition))) {
+            byte[] value = ControlCodec.encodeValue(record);
+            assertThat(HexFormat.of().formatHex(value)).startsWith("01" + "06" + "feffffff0f");
+            assertThat(ControlCodec.decodeValue(value)).isEqualTo(record);
+        }
+    }
+
+    @Test
+    void recordsOfLevel2AreDecodedUnchanged() {
+        assertThat(RECORDS.stream()
+                        .map(record -> ControlCodec.decodeValue(ControlCodec.encodeValue(record, FeatureLevel.LEVEL_2)))
+                        .toList())
+                .usingRecursiveComparison()
+                .isEqualTo(RECORDS);
+    }
+
+    @Test
+    void unknownTypesAndTagsAreSkippedOnlyIfOptional() {
+        assertThat(ControlCodec.decodeValue(
+                        new WireWriter(2).writeLong(999).writeString("later").toByteArray()))
+                .isEqualTo(new ControlRecord.Unknown(999));
+        assertThat(decodeLevel(2, TaggedFields.Tag.createOptional(9)))
+                .isEqualTo(new ControlRecord.Level(FeatureLevel.LEVEL_2));
+        assertThatThrownBy(() ->
+                        ControlCodec.decodeValue(new WireWriter(2).writeLong(31).toByteArray()))
+                .hasMessageContaining("unknown type 31");
+        assertThatThrownBy(() -> decodeLevel(2, TaggedFields.Tag.createRequired(9)))
+                .hasMessageContaining("required tag 9");
+        assertThatThrownBy(() -> decodeLevel(3, TaggedFields.Tag.createOptional(9)))
+                .hasMessageContaining("feature level 3");
+    }
+
+    private static ControlRecord decodeLevel(int number, TaggedFields.Tag tag) {
+        return ControlCodec.decodeValue(new WireWriter(2)
+                .writeLong(6)
+                .writeLong(number)
+                .writeTagged(tag, field -> field.writeString("later"))
+                .toByteArray());
     }
 
     @Test

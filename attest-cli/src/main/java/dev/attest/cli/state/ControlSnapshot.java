@@ -55,7 +55,7 @@ final class ControlSnapshot {
     }
 
     private Optional<String> findLogChange() {
-        Identity actual = Identities.createIdentity(topics, description, List.of());
+        Identity actual = Identities.createLogIdentity(topics, description, control);
         return listPinnedTopics().stream()
                 .filter(topic -> !description.topics().containsKey(topic))
                 .map(topic -> "topic " + topic + " does not exist")

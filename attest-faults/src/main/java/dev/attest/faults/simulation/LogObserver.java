@@ -9,6 +9,7 @@ import dev.attest.faults.simulation.invariant.Invariant;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecordDecoder;
+import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ final class LogObserver implements SimulatedCluster.Listener {
     private final Environment environment;
     private final History history;
     private final Map<Integer, CommitRecordDecoder> decoders = new HashMap<>();
+    private FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
+    private boolean hasTransaction;
 
     LogObserver(Environment environment, History history) {
         this.environment = environment;
@@ -38,6 +41,7 @@ final class LogObserver implements SimulatedCluster.Listener {
         try {
             if (sessionId != null) {
                 recordTransaction(records);
+                hasTransaction = true;
             }
             for (ConsumerRecord<byte[], byte[]> record : records) {
                 if (topics.inputs().contains(record.topic())) {
@@ -45,6 +49,7 @@ final class LogObserver implements SimulatedCluster.Listener {
                 } else if (record.topic().equals(topics.getControl().topic())) {
                     recordControl(record);
                 }
+                checkFormatVersion(record);
             }
         } catch (AssertionError | RuntimeException e) {
             environment
@@ -53,8 +58,36 @@ final class LogObserver implements SimulatedCluster.Listener {
         }
     }
 
+    /** The value of every record on an internal topic begins with its format version. */
+    private void checkFormatVersion(ConsumerRecord<byte[], byte[]> record) {
+        Topics topics = environment.getTopics();
+        if (record.value() != null
+                && !topics.inputs().contains(record.topic())
+                && !topics.outputs().contains(record.topic())
+                && record.value().length > 0
+                && record.value()[0] > featureLevel.getNumber()) {
+            environment
+                    .recorder()
+                    .recordViolation(
+                            "FormatsFollowFeatureLevel",
+                            "offset " + record.offset() + " of " + record.topic() + " has format version "
+                                    + record.value()[0] + " at " + featureLevel,
+                            null);
+        }
+    }
+
     private void recordControl(ConsumerRecord<byte[], byte[]> record) {
         ControlRecord value = record.value() == null ? null : ControlCodec.decodeValue(record.value());
+        if (value instanceof ControlRecord.Level level && !featureLevel.isAtLeast(level.level())) {
+            featureLevel = level.level();
+            environment
+                    .recorder()
+                    .note(
+                            hasTransaction
+                                    ? "feature level raised after commits"
+                                    : "feature level raised before any commit",
+                            "");
+        }
         if (!(value instanceof ControlRecord.Beacon)) {
             String key = new String(record.key(), StandardCharsets.UTF_8);
             environment.recorder().record(new Event.ControlAppended(record.offset(), key, value));

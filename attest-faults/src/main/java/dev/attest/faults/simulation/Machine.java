@@ -66,7 +66,10 @@ final class Machine {
             if (isEnabled && getProcess() == null) {
                 String name = "worker-" + index + "." + ++startCount;
                 process = new WorkerProcess(
-                        environment.scenario().createSettings(name, index), disk, environment, this::scheduleStart);
+                        environment.scenario().createSettings(name, index, scheduler.getMonotonicMs()),
+                        disk,
+                        environment,
+                        this::scheduleStart);
                 onNextStart.accept(process);
                 onNextStart = started -> {};
             }

@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreOptions;
 import dev.attest.testkit.simulation.Scheduler;
 import java.util.List;
@@ -71,7 +72,8 @@ record Scenario(
                 logDamage);
     }
 
-    WorkerSettings createSettings(String workerName, int machineIndex) {
+    /** A run that begins at feature level 1 is upgraded by the restarts after a third of its fault period. */
+    WorkerSettings createSettings(String workerName, int machineIndex, long nowMs) {
         return new WorkerSettings(
                 settings.applicationId(),
                 workerName,
@@ -84,7 +86,8 @@ record Scenario(
                 settings.failureTimeoutMs(),
                 settings.progressTimeoutMs(),
                 settings.truncationDelayMs(),
-                settings.logCheckIntervalMs());
+                settings.logCheckIntervalMs(),
+                nowMs < faultPeriodMs / 3 ? settings.maxFeatureLevel() : FeatureLevel.LATEST);
     }
 
     private static WorkerSettings drawSettings(Scheduler scheduler, int standbyCount) {
@@ -101,7 +104,8 @@ record Scenario(
                 5 * heartbeatIntervalMs,
                 scheduler.drawElement(List.of(3_000L, 10_000L)),
                 scheduler.drawElement(List.of(0L, 500L, 5_000L, 3_600_000L)),
-                scheduler.drawElement(List.of(1_000L, 30_000L)));
+                scheduler.drawElement(List.of(1_000L, 30_000L)),
+                scheduler.drawElement(List.of(FeatureLevel.values())));
     }
 
     private static StoreOptions drawStoreOptions(Scheduler scheduler) {

@@ -1,10 +1,14 @@
 package dev.attest.faults.chaos;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.attest.faults.chaos.ClientHistory.Send;
 import dev.attest.faults.process.PaymentsJob;
+import dev.attest.faults.process.PreviousRelease;
 import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Directories;
 import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
@@ -15,30 +19,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades one worker at a time under load, with faults while both builds run, and checks as {@link ChaosIT} does. */
-@EnabledIfSystemProperty(named = "chaos.previousLauncher", matches = ".+")
+/** Upgrades from the previous release under load, rolls back, upgrades again, and checks as {@link ChaosIT} does. */
 class RollingUpgradeIT {
-    private static final int LOAD_DURATION_MS = 3_000;
+    private static final int LOAD_DURATION_MS = 2_000;
 
     private final List<ChildProcess> workers = new ArrayList<>();
+
+    private Path previousLauncher;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @Test
     void upgradeWithFaultsKeepsEveryPromise() throws Exception {
+        previousLauncher = PreviousRelease.buildLauncher();
         try (LocalCluster cluster = LocalCluster.start(directory, 3, BrokerOptions.createForTests());
                 PaymentsJob job = new PaymentsJob(
                         cluster, directory, "upgrade", ChaosIT.PARTITION_COUNT, Duration.ofDays(7), ChaosIT.WORKLOAD)) {
             String servers = cluster.getBootstrapServers();
             job.setProperty("memory.budget.bytes", 4 << 20);
             for (int index = 0; index < ChaosIT.WORKER_COUNT; index++) {
-                workers.add(
-                        job.startWorker(linkLauncher(index, Path.of(System.getProperty("chaos.previousLauncher")))));
+                workers.add(job.startWorker(linkLauncher(index, previousLauncher)));
             }
             ClientHistory history;
             CheckReport report;
@@ -46,16 +50,9 @@ class RollingUpgradeIT {
                     RecordedLoad load = new RecordedLoad(
                             servers, job.getInputTopic(), ChaosIT.WORKLOAD, ChaosIT.EVENTS_PER_SECOND)) {
                 checkAfterLoad(job);
-                for (int index = 0; index < workers.size(); index++) {
-                    workers.get(index).stop();
-                    linkLauncher(index, Installation.getLauncher());
-                    workers.get(index).start();
-                    checkAfterLoad(job);
-                    if (index + 1 < workers.size()) {
-                        injectFaults(job, index);
-                        injectFaults(job, index + 1);
-                    }
-                }
+                upgradeWithFaults(job);
+                rollBack(job);
+                raiseLevelWhileOldWorkerIsPaused(job);
                 List<Send> sends = load.stopAndResend();
                 report = job.checkResults();
                 history = new ClientHistory(sends, reader.readToEnd());
@@ -68,6 +65,76 @@ class RollingUpgradeIT {
             ChaosIT.checkChangelog(cluster, job);
             ChaosIT.checkDisks(job);
         }
+    }
+
+    private void upgradeWithFaults(PaymentsJob job) throws IOException, InterruptedException {
+        replaceWorker(0, Installation.getLauncher());
+        checkAfterLoad(job);
+        injectFaults(job, 0);
+        injectFaults(job, 1);
+        assertThat(runUpgradeCommand(job, "hold")).contains("Feature level: 1", "Feature level 2 waits for");
+        for (int index = 1; index < workers.size(); index++) {
+            replaceWorker(index, Installation.getLauncher());
+            checkAfterLoad(job);
+        }
+        assertThat(runUpgradeCommand(job, "remove", "--absent"))
+                .contains("Feature level: 1", "is held")
+                .doesNotContain("waits for");
+    }
+
+    /** The previous release reuses the files and reads the records that this one wrote. */
+    private void rollBack(PaymentsJob job) throws IOException, InterruptedException {
+        for (int index = 0; index < workers.size(); index++) {
+            replaceWorker(index, previousLauncher);
+        }
+        checkAfterLoad(job);
+        job.requireNoWipe();
+    }
+
+    private void raiseLevelWhileOldWorkerIsPaused(PaymentsJob job) throws IOException, InterruptedException {
+        runUpgradeCommand(job, "release");
+        for (int index = 1; index < workers.size(); index++) {
+            replaceWorker(index, Installation.getLauncher());
+        }
+        checkAfterLoad(job);
+        ChildProcess oldWorker = workers.get(0);
+        oldWorker.pause();
+        job.waitForRunningTasks(status -> status.workers().size() < workers.size());
+        Thread.sleep(2 * LOAD_DURATION_MS);
+        assertThat(runUpgradeCommand(job, "show")).contains("Feature level: 1", "absent, up to level 1");
+        runUpgradeCommand(job, "remove", "--absent");
+        ClusterAdmin.waitUntil(
+                "feature level 2", () -> runUpgradeCommand(job, "show").contains("Feature level: 2"));
+        job.checkResults();
+
+        int logLength = oldWorker.readLog().length();
+        oldWorker.resume();
+        Thread.sleep(2 * LOAD_DURATION_MS);
+        job.checkResults();
+        oldWorker.restart();
+        Thread.sleep(2 * LOAD_DURATION_MS);
+        workers.get(1).restart();
+        job.checkResults();
+        job.waitForRunningTasks(status -> true);
+        assertThat(oldWorker.readLog().substring(logLength)).doesNotContain(": REUSE:", ": REPLAY:", ": REBUILD:");
+        // Any other halt fails the final check of the logs.
+        oldWorker.kill();
+        Files.writeString(
+                oldWorker.getLogFile(),
+                oldWorker.readLog().replaceAll(": HALT: .*(has format version 2|identity is not registered yet)", ""));
+        replaceWorker(0, Installation.getLauncher());
+        checkAfterLoad(job);
+        injectFaults(job, 1);
+    }
+
+    private void replaceWorker(int index, Path launcher) throws IOException {
+        workers.get(index).stop();
+        linkLauncher(index, launcher);
+        workers.get(index).start();
+    }
+
+    private static String runUpgradeCommand(PaymentsJob job, String... arguments) {
+        return job.runCommand("upgrade", arguments).requireExitCode(0);
     }
 
     /** Kills and pauses the worker. Worker 1 also loses its disk, so each build rebuilds from the other's commits. */

@@ -154,6 +154,34 @@ class SecuredBrokerIT {
         }
     }
 
+    /** The second worker gets tasks only if the first one reads the control and heartbeat topics again. */
+    @Test
+    void workerRecoversByItselfAfterLosingAccessToEveryTopic() throws Exception {
+        try (PaymentsJob job = new PaymentsJob(cluster, directory, "denied", 4, Duration.ofDays(7), Workload.DEFAULT)) {
+            createAcls(readDocumentedAcls("denied", job.getInputTopic(), job.getOutputTopic()));
+            List<String> command = new ArrayList<>(createCommand(job, clientSettings));
+            command.set(command.size() - 1, "--state-directory=" + directory.resolve("denied"));
+            try (ChildProcess worker = cluster.startProcess("denied", command, Map.of())) {
+                job.sendEvents(2_000);
+                job.checkResults();
+                AclBinding denial = new AclBinding(
+                        new ResourcePattern(ResourceType.TOPIC, "denied-", PatternType.PREFIXED),
+                        new AccessControlEntry("User:worker", "*", AclOperation.ALL, AclPermissionType.DENY));
+                createAcls(List.of(denial));
+                job.sendEvents(2_000);
+                Thread.sleep(4_000);
+                getResult(cluster.getAdmin()
+                        .deleteAcls(List.of(denial.toFilter()))
+                        .all());
+                job.resendAndCheck();
+                job.startWorker();
+                job.waitForRunningTasks(status -> status.workers().size() == 2
+                        && status.workers().stream().allMatch(row -> row.runningCount() > 0));
+                worker.requireAlive();
+            }
+        }
+    }
+
     @Test
     void everyDocumentedAclIsNeeded() throws IOException {
         int aclCount = readDocumentedAcls("any", "input", "output").size();

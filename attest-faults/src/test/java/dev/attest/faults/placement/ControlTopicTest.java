@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
+import dev.attest.control.RegistrationContext;
 import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.program.Program;
@@ -88,7 +90,20 @@ class ControlTopicTest {
 
     private final class Host extends Loop {
         final ControlReader control = new ControlReader(log, partition.getName(), this);
-        final LogMonitor monitor = new LogMonitor(log, program, control, this, CHECK_INTERVAL_MS);
+        final LogMonitor monitor = new LogMonitor(
+                log,
+                program,
+                control,
+                this,
+                CHECK_INTERVAL_MS,
+                new RegistrationContext(
+                        new ControlRecord.Member(
+                                new WorkerId(new UUID(9, 1), new UUID(9, 2)),
+                                "",
+                                2,
+                                Definition.create(program.getTopics(), program.getStores())),
+                        UUID::randomUUID,
+                        taskCount -> null));
 
         Host() {
             super(scheduler);

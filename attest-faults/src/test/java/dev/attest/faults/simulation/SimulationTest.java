@@ -44,6 +44,8 @@ class SimulationTest {
                 "wipe: outdated or unused copy",
                 "IDs found by disk scans",
                 "two coordinators",
+                "feature level raised after commits",
+                "feature level raised before any commit",
                 "reads of committed state",
                 "session ended",
                 "worker stopped"));

@@ -3,40 +3,59 @@ package dev.attest.harness.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Chooses ports below the ephemeral range, so that no outgoing connection takes the port of a killed server. */
+/**
+ * Chooses ports below the ephemeral range, so that no outgoing connection takes the port of a killed server.
+ *
+ * <p>A chosen port is unbound until its server starts, and again while that restarts. So that no other JVM chooses it
+ * meanwhile, each block of ten ports has a lock port, which the choosing JVM binds until it exits.
+ */
 public final class FreePorts {
     private static final int FIRST_PORT = 10_000;
-    private static final int LAST_PORT = 32_000;
+    private static final int BLOCK_SIZE = 10;
+    private static final int BLOCK_COUNT = 2_000;
+    private static final int FIRST_LOCK_PORT = FIRST_PORT + BLOCK_COUNT * BLOCK_SIZE;
     private static final int MAX_ATTEMPTS = 1000;
-    private static final Set<Integer> CHOSEN = ConcurrentHashMap.newKeySet();
+    private static final List<ServerSocket> LOCKS = new ArrayList<>();
+    private static final Queue<Integer> UNUSED_PORTS = new ArrayDeque<>();
 
     private FreePorts() {}
 
-    /** Returns a free loopback port that this JVM has not chosen before. */
-    public static int choosePort() {
-        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT);
-            if (CHOSEN.add(port) && isFree(port)) {
-                return port;
-            }
+    /** Returns a free loopback port that no running JVM has chosen. */
+    public static synchronized int choosePort() {
+        if (UNUSED_PORTS.isEmpty()) {
+            streamPorts(choosePortPrefix()).forEach(UNUSED_PORTS::add);
         }
-        throw new IllegalStateException("no free port between " + FIRST_PORT + " and " + LAST_PORT);
+        return UNUSED_PORTS.remove();
     }
 
     /** Chooses ten ports that differ only in their last digit, and returns the other digits. */
-    public static int choosePortPrefix() {
-        while (true) {
-            int chosenPort = choosePort();
-            int prefix = chosenPort / 10;
-            if (IntStream.range(10 * prefix, 10 * prefix + 10)
-                    .allMatch(port -> port == chosenPort || (CHOSEN.add(port) && isFree(port)))) {
+    public static synchronized int choosePortPrefix() {
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            int block = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+            int prefix = FIRST_PORT / BLOCK_SIZE + block;
+            if (tryLockBlock(block) && streamPorts(prefix).allMatch(FreePorts::isFree)) {
                 return prefix;
             }
+        }
+        throw new IllegalStateException("no free ports between " + FIRST_PORT + " and " + FIRST_LOCK_PORT);
+    }
+
+    private static IntStream streamPorts(int prefix) {
+        return IntStream.range(BLOCK_SIZE * prefix, BLOCK_SIZE * (prefix + 1));
+    }
+
+    private static boolean tryLockBlock(int block) {
+        try {
+            return LOCKS.add(new ServerSocket(FIRST_LOCK_PORT + block, 1, InetAddress.getLoopbackAddress()));
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -88,9 +88,9 @@ final class InternalTopics {
     }
 
     private NewTopic defineSinglePartitionTopic(TopicPartition partition, Map<String, String> settings) {
-        Map<String, String> merged = createSettings(Map.of());
+        Map<String, String> merged = createSettings(Map.of("segment.ms", "60000"));
         merged.keySet().removeIf(key -> key.startsWith("remote.") || key.startsWith("local."));
-        merged.putAll(Map.of("message.timestamp.type", "LogAppendTime", "segment.ms", "60000"));
+        merged.put("message.timestamp.type", "LogAppendTime");
         merged.putAll(settings);
         return new NewTopic(partition.topic(), 1, replicationFactor).configs(merged);
     }

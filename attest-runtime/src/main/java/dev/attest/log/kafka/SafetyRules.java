@@ -41,6 +41,27 @@ final class SafetyRules {
             InternalTopics.UNLIMITED_RETENTION.forEach((key, value) -> requireSetting(
                     topic, key, value, "the broker would delete records that are still needed", violations));
         }
+        for (TopicState topic : cluster.selectTopics(topics.uncompacted())) {
+            if (!topics.managed().contains(topic.getName())
+                    && topic.getSetting("cleanup.policy").contains("compact")) {
+                violations.add(describeSetting(
+                        topic,
+                        "cleanup.policy",
+                        "delete",
+                        topics.inputs().contains(topic.getName())
+                                ? "the broker would delete input before it is processed. Only a table's topic may be compacted"
+                                : "the broker would delete results before they are read"));
+            }
+        }
+        for (TopicState topic : cluster.selectTopics(
+                List.of(topics.getChangelog(), topics.getHeartbeat().topic()))) {
+            requireSetting(
+                    topic,
+                    "message.timestamp.type",
+                    "LogAppendTime",
+                    "a worker's clock would be taken for the brokers'",
+                    violations);
+        }
         for (TopicState control :
                 cluster.selectTopics(List.of(topics.getControl().topic()))) {
             requireSetting(control, "cleanup.policy", "compact", "the broker would delete live claims", violations);

@@ -1,0 +1,128 @@
+package dev.attest.control;
+
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.store.StoreDefinition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition that the workers have agreed on, and what follows from the earlier ones. Immutable.
+ *
+ * <p>A task runs only under a claim that follows {@link #getOffset}. Claims are ordered, so a task never goes back to an
+ * earlier agreement, however late a worker reads the control topic.
+ *
+ * <p>A store that a rollback removes stays in the state, unchanged. It then misses records, so a later definition that
+ * has the same store again gets an empty one, under a stored name with the next generation number.
+ */
+public final class Agreement {
+    private final List<Logged<Definition>> history;
+    private final long offset;
+    private final Definition definition;
+    private final Map<String, String> storedNames = new HashMap<>();
+    private final SortedMap<String, StoreDefinition> storedStores = new TreeMap<>();
+
+    /**
+     * Derives the agreement.
+     *
+     * @param history the definition of each epoch, oldest first; not empty
+     * @param identities their windows count too, because a worker of format version 1 applies its own at once
+     * @param proposed definitions that not all workers have. A longer window needs no new code, so it applies at once
+     */
+    Agreement(List<Logged<Definition>> history, List<Identity> identities, List<Definition> proposed, long offset) {
+        this.history = List.copyOf(history);
+        this.offset = offset;
+        Map<String, Integer> generations = new HashMap<>();
+        Map<String, StoreDefinition> previousStores = Map.of();
+        for (Logged<Definition> epoch : history) {
+            for (StoreDefinition store : epoch.value().stores().values()) {
+                StoreDefinition previous = previousStores.get(store.name());
+                if (previous == null || previous.kind() != store.kind()) {
+                    int generation = generations.merge(store.name(), 1, Integer::sum);
+                    storedNames.put(store.name(), store.name() + (generation == 1 ? "" : "#generation-" + generation));
+                }
+                addStoredStore(store);
+            }
+            previousStores = epoch.value().stores();
+        }
+        definition = getRecordedDefinition()
+                .withWindows(store -> Math.max(
+                        store.windowSeconds(),
+                        Identities.getPinnedWindowSeconds(identities, getStoredName(store.name()))))
+                .withWindows(store -> proposed.stream()
+                        .mapToLong(other -> other.getWindowSeconds(store))
+                        .reduce(store.windowSeconds(), Math::max));
+        definition.stores().values().forEach(this::addStoredStore);
+    }
+
+    private void addStoredStore(StoreDefinition store) {
+        String name = getStoredName(store.name());
+        storedStores.put(name, new StoreDefinition(name, store.kind(), store.windowSeconds()));
+    }
+
+    /** Returns the definition that tasks apply. */
+    public Definition getDefinition() {
+        return definition;
+    }
+
+    /** Returns the latest definition record's value, without the longer windows of identity and member records. */
+    Definition getRecordedDefinition() {
+        return history.get(history.size() - 1).value();
+    }
+
+    /** Returns the number of definitions so far. */
+    public int getEpoch() {
+        return history.size();
+    }
+
+    /** Returns the offset of the control record that last changed the agreement. */
+    public long getOffset() {
+        return offset;
+    }
+
+    /** Returns the name that the declared store {@code name} has in the state. */
+    public String getStoredName(String name) {
+        return storedNames.getOrDefault(name, name);
+    }
+
+    /** Returns all stores of the state under their stored names, those that a rollback removed included. */
+    public List<StoreDefinition> listStoredStores() {
+        return List.copyOf(storedStores.values());
+    }
+
+    /** Returns whether {@code topic} became an input after the control record at {@code controlOffset}. */
+    public boolean isInputAddedAfter(String topic, long controlOffset) {
+        for (int index = history.size() - 1; index > 0 && history.get(index).offset() > controlOffset; index--) {
+            if (!history.get(index - 1).value().isInput(topic)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasRemovedTopic(String topic) {
+        return !definition.topics().containsKey(topic)
+                && history.stream().anyMatch(epoch -> epoch.value().topics().containsKey(topic));
+    }
+
+    /** Returns why {@code next} may not follow, or null if it is an addition or a rollback to an earlier definition. */
+    @Nullable
+    String findConflict(Definition next) {
+        if (next.listPartsMissingFrom(definition).isEmpty()
+                && history.stream().anyMatch(epoch -> epoch.value().hasSameParts(next))) {
+            return null;
+        }
+        for (Map.Entry<String, Definition.TopicRole> topic : definition.topics().entrySet()) {
+            Definition.TopicRole role = next.topics().get(topic.getKey());
+            if (role != topic.getValue()) {
+                return "it has used topic " + topic.getKey() + " as "
+                        + topic.getValue().getLabel() + ", which this worker "
+                        + (role == null ? "does not name" : "uses as " + role.getLabel());
+            }
+        }
+        return Identities.findStoreChange(definition.stores(), next.stores());
+    }
+}

@@ -1,0 +1,107 @@
+package dev.attest.control;
+
+import dev.attest.log.Topics;
+import dev.attest.store.StoreDefinition;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+
+/** The parts of an application on which its workers must agree: each topic's role, and the stores with their windows. */
+public record Definition(SortedMap<String, TopicRole> topics, SortedMap<String, StoreDefinition> stores) {
+    /** What the tasks do with a topic. A dead-letter topic is an output. */
+    public enum TopicRole {
+        INPUT("input"),
+        OUTPUT("output"),
+        INPUT_AND_OUTPUT("input and output");
+
+        private final String label;
+
+        TopicRole(String label) {
+            this.label = label;
+        }
+
+        String getLabel() {
+            return label;
+        }
+    }
+
+    public static Definition create(Topics topics, List<StoreDefinition> stores) {
+        SortedMap<String, TopicRole> roles = new TreeMap<>();
+        topics.inputs().forEach(topic -> roles.put(topic, TopicRole.INPUT));
+        topics.outputs()
+                .forEach(topic -> roles.put(
+                        topic, topics.inputs().contains(topic) ? TopicRole.INPUT_AND_OUTPUT : TopicRole.OUTPUT));
+        SortedMap<String, StoreDefinition> storesByName = new TreeMap<>();
+        stores.forEach(store -> storesByName.put(store.name(), store));
+        return new Definition(roles, storesByName);
+    }
+
+    public boolean isInput(String topic) {
+        return topics.getOrDefault(topic, TopicRole.OUTPUT) != TopicRole.OUTPUT;
+    }
+
+    boolean isOnlyOutput(String topic) {
+        return topics.get(topic) == TopicRole.OUTPUT;
+    }
+
+    /** Returns the window of the store that has the name and kind of {@code store}, or 0. */
+    long getWindowSeconds(StoreDefinition store) {
+        StoreDefinition own = stores.get(store.name());
+        return own != null && own.kind() == store.kind() ? own.windowSeconds() : 0;
+    }
+
+    /** Returns whether the two differ at most in their windows. */
+    boolean hasSameParts(Definition other) {
+        return listParts().equals(other.listParts());
+    }
+
+    /** Describes each topic and store that {@code other} lacks, or has with another role or kind. */
+    SortedSet<String> listPartsMissingFrom(Definition other) {
+        SortedSet<String> parts = listParts();
+        parts.removeAll(other.listParts());
+        return parts;
+    }
+
+    /** Describes what this definition changes in {@code previous}. */
+    public String describeChange(Definition previous) {
+        SortedSet<String> changes = new TreeSet<>();
+        listPartsMissingFrom(previous).forEach(part -> changes.add("adds " + part));
+        previous.listPartsMissingFrom(this).forEach(part -> changes.add("removes " + part));
+        for (StoreDefinition store : stores.values()) {
+            long previousSeconds =
+                    previous.stores.getOrDefault(store.name(), store).windowSeconds();
+            if (previousSeconds != store.windowSeconds()) {
+                changes.add("changes the window of store '%s' from %d s to %d s"
+                        .formatted(store.name(), previousSeconds, store.windowSeconds()));
+            }
+        }
+        return changes.isEmpty() ? "changes nothing" : String.join(", ", changes);
+    }
+
+    /** Returns the part of this definition that has the given names. */
+    Definition retainParts(Set<String> topicNames, Set<String> storeNames) {
+        Definition part = new Definition(new TreeMap<>(topics), new TreeMap<>(stores));
+        part.topics.keySet().retainAll(topicNames);
+        part.stores.keySet().retainAll(storeNames);
+        return part;
+    }
+
+    /** Returns this definition with the window that {@code computeSeconds} gives each store. */
+    Definition withWindows(ToLongFunction<StoreDefinition> computeSeconds) {
+        SortedMap<String, StoreDefinition> changed = new TreeMap<>();
+        stores.forEach((name, store) ->
+                changed.put(name, new StoreDefinition(name, store.kind(), computeSeconds.applyAsLong(store))));
+        return new Definition(topics, changed);
+    }
+
+    private SortedSet<String> listParts() {
+        SortedSet<String> parts = new TreeSet<>();
+        topics.forEach((name, role) -> parts.add(role.getLabel() + " topic " + name));
+        stores.forEach((name, store) -> parts.add(store.kind() + " store '" + name + "'"));
+        return parts;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.attest.control;
+
+import dev.attest.control.ControlRecord.Member;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.FeatureLevel;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the coordinator, raises the feature level and changes the agreed definition when the workers are ready. A wrong
+ * or late decision costs time only: a worker that does not support the outcome runs no task.
+ *
+ * <p>For the feature level, an absent worker counts until an operator removes it. For the definition it counts until it
+ * is <i>replaced</i>: it has been absent for a while, and the present workers are at least as many as the absent ones
+ * that differ. Otherwise a deployment onto new disks would never start to process.
+ */
+public final class UpgradeCoordinator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UpgradeCoordinator.class);
+    private static final long DECISION_INTERVAL_MS = 200;
+
+    /** The time that a new coordinator waits for the heartbeats of workers that no control record names. */
+    private static final long OBSERVATION_DURATION_MS = 2_000;
+
+    private static final long REPLACEMENT_TIMEOUT_MS = 20_000;
+
+    /** Bounds the member records of an application whose workers start on new disks. */
+    private static final long MEMBER_RETENTION_MS = 3_600_000;
+
+    private final Definition own;
+    private final ControlView control;
+    private final Scheduling scheduling;
+    private final Supplier<UUID> nonces;
+    private final Reconciler reconciler;
+    private final Map<WorkerId, Long> absentSinceMs = new HashMap<>();
+    private long observingSinceMs = Long.MAX_VALUE;
+    private long nextDecisionMs = Long.MIN_VALUE;
+
+    public UpgradeCoordinator(
+            Definition own, ControlWriter writer, ControlView control, Scheduling scheduling, Supplier<UUID> nonces) {
+        this.own = own;
+        this.control = control;
+        this.scheduling = scheduling;
+        this.nonces = nonces;
+        reconciler = new Reconciler(writer, control, scheduling);
+    }
+
+    /** Decides if that is due. {@code listLiveWorkers} returns null unless this worker is the coordinator. */
+    public void poll(Supplier<@Nullable Set<WorkerId>> listLiveWorkers) {
+        long nowMs = scheduling.getNowMs();
+        if (nowMs < nextDecisionMs || !reconciler.pollReady()) {
+            return;
+        }
+        nextDecisionMs = nowMs + DECISION_INTERVAL_MS;
+        Set<WorkerId> liveWorkers = listLiveWorkers.get();
+        if (liveWorkers == null) {
+            observingSinceMs = Long.MAX_VALUE;
+            absentSinceMs.clear();
+            return;
+        }
+        observingSinceMs = Math.min(observingSinceMs, nowMs);
+        Roster roster = control.getRoster();
+        List<Member> members = roster.listMembers();
+        members.forEach(member -> absentSinceMs.putIfAbsent(member.worker(), nowMs));
+        absentSinceMs.keySet().removeIf(worker -> liveWorkers.contains(worker) || !roster.isRegistered(worker));
+        if (!registerVersion1Workers(liveWorkers) && nowMs - observingSinceMs >= OBSERVATION_DURATION_MS) {
+            members.stream()
+                    .filter(member -> isAbsentFor(member, OBSERVATION_DURATION_MS)
+                            && liveWorkers.stream().anyMatch(member.worker()::hasSameDirectory))
+                    .forEach(reconciler::appendTombstone);
+            raiseLevel();
+            changeDefinition(members);
+        }
+    }
+
+    /** Returns whether the roster is incomplete. From level 2 on, a worker of format version 1 can do nothing. */
+    private boolean registerVersion1Workers(Set<WorkerId> liveWorkers) {
+        if (control.getFeatureLevel() != FeatureLevel.LEVEL_1) {
+            return false;
+        }
+        List<WorkerId> unregistered = liveWorkers.stream()
+                .filter(worker -> !control.getRoster().isRegistered(worker))
+                .toList();
+        unregistered.forEach(worker -> reconciler.append(Member.createVersion1(worker)));
+        return !unregistered.isEmpty()
+                || !control.getRoster().listUnregistered().isEmpty();
+    }
+
+    private void raiseLevel() {
+        if (control.getFeatureLevel() != FeatureLevel.LATEST
+                && UpgradeStatus.listLevelBlockers(control).isEmpty()) {
+            LOGGER.info("Raising the feature level to {}, which all workers support", FeatureLevel.LATEST.getNumber());
+            reconciler.append(new ControlRecord.Level(FeatureLevel.LATEST));
+        }
+    }
+
+    private void changeDefinition(List<Member> members) {
+        Agreement agreement = control.getAgreement();
+        if (agreement != null && agreement.getRecordedDefinition().equals(own)) {
+            if (control.getFeatureLevel() == FeatureLevel.LATEST) {
+                members.stream()
+                        .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS) && !hasLongerWindow(member))
+                        .forEach(reconciler::appendTombstone);
+            }
+            return;
+        }
+        List<Member> differing = members.stream()
+                .filter(member -> !own.equals(member.definition()))
+                .toList();
+        if (differing.size() > members.size() - absentSinceMs.size()
+                || !differing.stream().allMatch(member -> isAbsentFor(member, REPLACEMENT_TIMEOUT_MS))) {
+            return;
+        }
+        if (agreement == null) {
+            reconciler.append(new ControlRecord.Proposal(1, nonces.get(), own));
+        } else if (agreement.findConflict(own) == null
+                && !control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())) {
+            LOGGER.warn("All workers have a new definition, which {}", own.describeChange(agreement.getDefinition()));
+            reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), own));
+        }
+    }
+
+    private boolean hasLongerWindow(Member member) {
+        Definition definition = member.definition();
+        return definition != null
+                && own.stores().values().stream()
+                        .anyMatch(store -> definition.getWindowSeconds(store) > store.windowSeconds());
+    }
+
+    private boolean isAbsentFor(Member member, long durationMs) {
+        Long sinceMs = absentSinceMs.get(member.worker());
+        return sinceMs != null && scheduling.getNowMs() - sinceMs >= durationMs;
+    }
+}

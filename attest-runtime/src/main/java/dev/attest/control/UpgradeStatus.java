@@ -1,0 +1,63 @@
+package dev.attest.control;
+
+import dev.attest.control.ControlRecord.Member;
+import dev.attest.store.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * An application's feature level, for an operator.
+ *
+ * @param pendingChanges one sentence for each reason why the level or a worker's definition has not taken effect
+ */
+public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
+    private static final int MAX_LISTED_WORKER_COUNT = 5;
+
+    public static UpgradeStatus create(ControlView control) {
+        List<String> pendingChanges = new ArrayList<>();
+        if (control.getFeatureLevel() != FeatureLevel.LATEST) {
+            listLevelBlockers(control)
+                    .forEach(blocker ->
+                            pendingChanges.add("Feature level " + FeatureLevel.LATEST.getNumber() + " " + blocker));
+        }
+        Agreement agreement = control.getAgreement();
+        control.getRoster().listDefinitions().stream()
+                .filter(definition -> agreement == null || !definition.equals(agreement.getDefinition()))
+                .forEach(definition -> pendingChanges.add("The definition of %s %s, and waits for %s"
+                        .formatted(
+                                listWorkers(control, member -> definition.equals(member.definition())),
+                                agreement == null
+                                        ? "is not confirmed by any commit"
+                                        : definition.describeChange(agreement.getDefinition()),
+                                listWorkers(control, member -> !definition.equals(member.definition())))));
+        return new UpgradeStatus(control.getFeatureLevel().getNumber(), List.copyOf(pendingChanges));
+    }
+
+    /** Returns why the feature level may not rise to the latest one. */
+    static List<String> listLevelBlockers(ControlView control) {
+        List<String> blockers = new ArrayList<>();
+        if (control.isLevelHeld()) {
+            blockers.add("is held until 'attest upgrade release'");
+        }
+        List<String> workers = listWorkers(control, member -> member.maxLevel() < FeatureLevel.LATEST.getNumber());
+        if (!workers.isEmpty()) {
+            blockers.add("waits for " + workers);
+        }
+        return blockers;
+    }
+
+    private static List<String> listWorkers(ControlView control, Predicate<Member> filter) {
+        List<String> names = control.getRoster().listMembers().stream()
+                .filter(filter)
+                .map(Member::getDisplayName)
+                .sorted()
+                .toList();
+        if (names.size() <= MAX_LISTED_WORKER_COUNT) {
+            return names;
+        }
+        List<String> listed = new ArrayList<>(names.subList(0, MAX_LISTED_WORKER_COUNT));
+        listed.add((names.size() - MAX_LISTED_WORKER_COUNT) + " more");
+        return listed;
+    }
+}

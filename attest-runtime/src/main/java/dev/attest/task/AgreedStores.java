@@ -1,0 +1,114 @@
+package dev.attest.task;
+
+import dev.attest.control.Agreement;
+import dev.attest.log.Topics;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.KeyValueReader;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.TaskStore;
+import dev.attest.store.WindowedSetBuffer;
+import dev.attest.store.WindowedSetReader;
+import dev.attest.store.WriteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** Gives an application its stores under their declared names, which an {@link Agreement} maps to the stored ones. */
+final class AgreedStores {
+    private AgreedStores() {}
+
+    static WriteBuffer mapNames(WriteBuffer stored, Agreement agreement) {
+        return new Buffer(stored, agreement::getStoredName);
+    }
+
+    /** Opens the stores of the state and those of this worker's definition, which need not be the agreed one. */
+    static WriteBuffer openForDryRun(TaskStore store, TaskContext context) {
+        Agreement agreement = context.ownership().control().getAgreement();
+        if (agreement == null) {
+            return store.openWriteBuffer(context.program().getStores());
+        }
+        SortedMap<String, StoreDefinition> stores = new TreeMap<>();
+        agreement.listStoredStores().forEach(stored -> stores.put(stored.name(), stored));
+        Map<String, String> storedNames = new HashMap<>();
+        for (StoreDefinition own : context.program().getStores()) {
+            StoreDefinition agreed = agreement.getDefinition().stores().get(own.name());
+            String name = agreed != null && agreed.kind() == own.kind()
+                    ? agreement.getStoredName(own.name())
+                    : own.name() + "#dry-run";
+            storedNames.put(own.name(), name);
+            stores.putIfAbsent(name, new StoreDefinition(name, own.kind(), own.windowSeconds()));
+        }
+        return new Buffer(
+                store.openWriteBuffer(List.copyOf(stores.values())), name -> storedNames.getOrDefault(name, name));
+    }
+
+    /**
+     * Returns the progress of {@code last} without the position of each table that was added since. Such a position is
+     * from before a rollback, and the table's store is empty again.
+     */
+    static InputProgress rewindAddedTables(CommitHeader last, Topics topics, Agreement agreement) {
+        SortedMap<String, InputPosition> positions =
+                new TreeMap<>(last.progress().positions());
+        positions
+                .keySet()
+                .removeIf(topic -> topics.isTable(topic) && agreement.isInputAddedAfter(topic, last.claimOffset()));
+        return last.progress().withPositions(positions);
+    }
+
+    static StateReader readCommitted(TaskStore store, Agreement agreement) {
+        return new Reader(store.readCommitted(), agreement);
+    }
+
+    private record Reader(StateReader stored, Agreement agreement) implements StateReader {
+        @Override
+        public KeyValueReader getKeyValueStore(String name) {
+            return stored.getKeyValueStore(agreement.getStoredName(name));
+        }
+
+        @Override
+        public WindowedSetReader getWindowedSet(String name) {
+            return stored.getWindowedSet(agreement.getStoredName(name));
+        }
+    }
+
+    private record Buffer(WriteBuffer stored, UnaryOperator<String> storedNames) implements WriteBuffer {
+        @Override
+        public KeyValueBuffer getKeyValueStore(String name) {
+            return stored.getKeyValueStore(storedNames.apply(name));
+        }
+
+        @Override
+        public WindowedSetBuffer getWindowedSet(String name) {
+            return stored.getWindowedSet(storedNames.apply(name));
+        }
+
+        @Override
+        public void setExpiryTimeMs(String name, long timeMs) {
+            stored.setExpiryTimeMs(storedNames.apply(name), timeMs);
+        }
+
+        @Override
+        public long getOpenBytes() {
+            return stored.getOpenBytes();
+        }
+
+        @Override
+        public void discardOpenLayer() {
+            stored.discardOpenLayer();
+        }
+
+        @Override
+        public CommitRecord seal(UUID sessionId, long claimOffset, InputProgress progress) {
+            return stored.seal(sessionId, claimOffset, progress);
+        }
+    }
+}
