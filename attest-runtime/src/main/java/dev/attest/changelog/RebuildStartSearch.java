@@ -59,6 +59,15 @@ public final class RebuildStartSearch implements AutoCloseable {
 
     /** Returns whether the end of the log has been read, and the log can rebuild that state. Throws as {@link #poll}. */
     public boolean pollLastCommit() {
+        return pollEnd(false);
+    }
+
+    /** Like {@link #pollLastCommit}, but does not wait for an open transaction, so a later commit can exist. */
+    public boolean pollLastStableCommit() {
+        return pollEnd(true);
+    }
+
+    private boolean pollEnd(boolean stopsAtOpenTransaction) {
         if (!offsets.poll()) {
             return false;
         }
@@ -71,13 +80,13 @@ public final class RebuildStartSearch implements AutoCloseable {
         for (CommittedRecord commit = reader.poll(); commit != null; commit = reader.poll()) {
             lastCommit = commit.record();
         }
-        if (reader.getPosition() < end) {
+        if (reader.getPosition() < end && !(stopsAtOpenTransaction && reader.getLag() == 0)) {
             return false;
         }
         if (lastCommit == null && from > start) {
             close();
             span *= SPAN_FACTOR;
-            return pollLastCommit();
+            return pollEnd(stopsAtOpenTransaction);
         }
         changelog.checkLogStart(start, getLastCommit());
         return true;

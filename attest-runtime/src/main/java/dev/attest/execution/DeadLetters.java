@@ -5,9 +5,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.jspecify.annotations.Nullable;
 
 /** Copies bad records to the dead-letter topic. */
-final class DeadLetters {
+public final class DeadLetters {
+    /** Writes one record, or throws {@link RecordTooLargeException}. */
+    public interface Sink {
+        void writeRecord(byte @Nullable [] key, byte @Nullable [] value, Headers headers);
+    }
 
     private final Destination destination;
     private final StagedOutputs outputs;
@@ -18,14 +23,32 @@ final class DeadLetters {
     }
 
     void addRecord(ConsumerRecord<byte[], byte[]> record, String cause) {
-        try {
-            Headers headers = describeFailure(new RecordHeaders(record.headers()), record, cause);
-            outputs.addRecord(destination, record.key(), record.value(), record.timestamp(), headers);
-        } catch (RecordTooLargeException e) {
-            Headers headers = describeFailure(new RecordHeaders(), record, cause);
-            addHeader(headers, "omitted", "key, value and headers: " + e.getMessage());
-            outputs.addRecord(destination, null, null, record.timestamp(), headers);
+        writeCopy(
+                record,
+                null,
+                cause,
+                (key, value, headers) -> outputs.addRecord(destination, key, value, record.timestamp(), headers));
+    }
+
+    /** Writes {@code record} with the error headers, or only those if it has a {@code defect} or is too large. */
+    public static void writeCopy(
+            ConsumerRecord<byte[], byte[]> record, @Nullable String defect, String cause, Sink sink) {
+
+        String omission = defect;
+        if (omission == null) {
+            try {
+                sink.writeRecord(
+                        record.key(),
+                        record.value(),
+                        describeFailure(new RecordHeaders(record.headers()), record, cause));
+                return;
+            } catch (RecordTooLargeException e) {
+                omission = e.getMessage();
+            }
         }
+        Headers headers = describeFailure(new RecordHeaders(), record, cause);
+        addHeader(headers, "omitted", "key, value and headers: " + omission);
+        sink.writeRecord(null, null, headers);
     }
 
     private static Headers describeFailure(Headers headers, ConsumerRecord<byte[], byte[]> record, String cause) {

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param coordinator null if the last one is down
  * @param workers the live workers, by name
  * @param tasks by partition
+ * @param inputs empty if the control topic does not name them
  */
-public record ClusterStatus(@Nullable WorkerId coordinator, List<Worker> workers, List<Task> tasks) {
+public record ClusterStatus(
+        @Nullable WorkerId coordinator, List<Worker> workers, List<Task> tasks, int featureLevel, List<String> inputs) {
     /** A live worker. See {@link WorkerReport} for {@code stalledMs} and {@code isLeaving}. */
     public record Worker(
             WorkerId id, String name, String zone, int threadCount, long uptimeMs, long stalledMs, boolean isLeaving) {}

@@ -35,7 +35,9 @@ final class ClusterStatusBuilder {
                 IntStream.range(0, leaders.size())
                         .mapToObj(partition ->
                                 builder.createTask(partition, leaders.get(partition), control.getTask(partition)))
-                        .toList());
+                        .toList(),
+                control.getFeatureLevel().getNumber(),
+                List.of());
     }
 
     private void addWorker(Heartbeat heartbeat) {

@@ -96,7 +96,7 @@ public final class SessionClaim {
     }
 
     /** Returns what a pending claim waits for. */
-    String describeWait() {
+    public String describeWait() {
         return earlierClaims == null
                 ? "its claim to be read back from the control topic"
                 : earlierClaims.stream().map(ClaimRemoval::describeFence).collect(Collectors.joining(" and "));

@@ -2,8 +2,10 @@ package dev.attest.task;
 
 import dev.attest.program.ProcessingException;
 import dev.attest.protocol.Follower;
+import dev.attest.protocol.SessionClaim;
 import dev.attest.runtime.Stall;
 import dev.attest.runtime.Stall.Cause;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Names what the owner of one task waits for, in each phase. */
@@ -16,10 +18,6 @@ final class Blockers {
     /** Not movable, because the tasks of a disk that is only slow would overload the next one. */
     static final Stall DISK = new Stall(Cause.DISK, "the store waits for its writes to the disk", 0, false);
 
-    private static final Stall FENCE = new Stall(
-            Cause.FENCE_PENDING,
-            "Kafka has not confirmed the claim, the fence of the previous owner or the barrier",
-            0);
     private static final Stall RELEASE =
             new Stall(Cause.SUSPENDED, "the last transaction or the release of the claim is not confirmed", 0);
 
@@ -44,22 +42,37 @@ final class Blockers {
             return new Stall(Cause.FAILED_RECORD, String.valueOf(failure.getMessage()), 0);
         }
         if (phase instanceof Phase.Running running) {
-            return running.task().findBlocker();
+            Stall blocker = running.task().findBlocker();
+            return COMMIT.equals(blocker) ? describeCommit(host) : blocker;
         }
         if (phase instanceof Phase.Acquiring acquiring) {
             return acquiring.verifier().hasAppendedBarrier()
                     ? describeRestore(acquiring.verifier().getFollower(), host.getNowMs())
-                    : FENCE;
+                    : describeClaim(acquiring.verifier().getClaim());
         }
         if (phase instanceof Phase.Following) {
             return new Stall(
                     Cause.FENCE_PENDING,
                     host.getCommitter().getReadySession() == null
-                            ? "the transactional producer has not started"
+                            ? "the transactional producer has not started: "
+                                    + describeCommit(host).detail()
                             : "the previous owner has not released its claim",
                     0);
         }
         return phase instanceof Phase.Suspended ? RELEASE : null;
+    }
+
+    private static Stall describeCommit(TaskHost host) {
+        return Objects.requireNonNullElse(host.getCommitter().getStall(host.getNowMs()), COMMIT)
+                .withDuration(0);
+    }
+
+    private static Stall describeClaim(SessionClaim claim) {
+        String wait = claim.describeWait();
+        return new Stall(
+                Cause.FENCE_PENDING,
+                "the task waits for " + (wait.isEmpty() ? "" : wait + ", and then for ") + "its barrier",
+                0);
     }
 
     private static Stall describeFault(Fault fault) {

@@ -2,6 +2,7 @@ package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
+import dev.attest.program.RecordId;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Diagnosis;
 import dev.attest.recovery.MoveInput;
@@ -26,7 +27,8 @@ public final class RecoverCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "ACTION",
-            description = "resume, set-aside, reseed, move-input, repin or unpin-windows. Without one, only reports.")
+            description =
+                    "retry, skip, dead-letter, resume, set-aside, reseed, move-input, repin or unpin-windows. Without one, only reports.")
     String action = "";
 
     @Mixin
@@ -45,7 +47,10 @@ public final class RecoverCommand implements Callable<Integer> {
     @Nullable
     Path stateDirectory;
 
-    @Option(names = "--topic", paramLabel = "TOPIC", description = "The input that move-input moves to --offset.")
+    @Option(
+            names = "--topic",
+            paramLabel = "TOPIC",
+            description = "The input that move-input moves to --offset, or whose record at --offset is removed.")
     @Nullable
     String topic;
 
@@ -68,15 +73,35 @@ public final class RecoverCommand implements Callable<Integer> {
                     "For move-input: states that an input of another or an unknown topic ID has the same offsets.")
     boolean keepsOffsets;
 
+    @Option(
+            names = "--dead-letter-topic",
+            paramLabel = "TOPIC",
+            description = "An existing topic for dead-letter. Default: the application's own.")
+    @Nullable
+    String deadLetterTopic;
+
     @Override
     public Integer call() {
         if ((topic == null) != (offset == null) || (offset != null && partitions.size() != 1)) {
             throw new IllegalArgumentException("--topic and --offset go together, and with exactly one --partition");
         }
+        if (deadLetterTopic != null && !action.equals("dead-letter")) {
+            throw new IllegalArgumentException("--dead-letter-topic needs the action dead-letter");
+        }
+        if (RecordActions.NAMES.contains(action)) {
+            try (RecordActions records = new RecordActions(connection, isDryRun)) {
+                RecordId named =
+                        topic == null || offset == null ? null : new RecordId(topic, partitions.get(0), offset);
+                return records.applyAction(action, partitions, named, deadLetterTopic) ? Main.SUCCESS : Main.FAILURE;
+            }
+        }
         try (DamagedLog log = new DamagedLog(new KafkaRecoveryEnvironment(connection), isDryRun)) {
             switch (action) {
                 case "" -> {
-                    return Diagnosis.printFindings(log) ? Main.FAILURE : Main.SUCCESS;
+                    boolean isHalted = Diagnosis.printFindings(log);
+                    try (RecordActions records = new RecordActions(connection, true)) {
+                        return records.printFailures() || isHalted ? Main.FAILURE : Main.SUCCESS;
+                    }
                 }
                 case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), mayRepeatResults);
                 case "set-aside" ->
@@ -93,8 +118,9 @@ public final class RecoverCommand implements Callable<Integer> {
                 case "repin" -> Repin.replaceIdentity(log);
                 case "unpin-windows" -> Repin.unpinWindows(log);
                 default ->
-                    throw new IllegalArgumentException("unknown action '" + action
-                            + "': expected resume, set-aside, reseed, move-input, repin or unpin-windows");
+                    throw new IllegalArgumentException(
+                            "unknown action '" + action
+                                    + "': expected retry, skip, dead-letter, resume, set-aside, reseed, move-input, repin or unpin-windows");
             }
             log.printSummary();
         }

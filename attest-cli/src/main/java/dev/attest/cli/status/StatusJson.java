@@ -2,6 +2,7 @@ package dev.attest.cli.status;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.attest.runtime.Stall;
 import dev.attest.task.Verdict;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -19,6 +20,10 @@ final class StatusJson {
             json.setHighestNonEscapedChar(126);
             json.writeStartObject();
             json.writeStringField("application_id", status.applicationId());
+            json.writeNumberField("feature_level", status.featureLevel());
+            json.writeNumberField("stalled_tasks", status.countStalledTasks());
+            json.writeNumberField("tasks_without_standby", status.countTasksWithoutStandby());
+            json.writeNumberField("tasks_without_partitioner", status.countTasksWithoutPartitioner());
             json.writeArrayFieldStart("workers");
             for (StatusView.WorkerRow worker : status.workers()) {
                 writeWorker(json, worker);
@@ -60,6 +65,11 @@ final class StatusJson {
         json.writeStringField("verdict", verdict == null ? null : verdict.kind().name());
         json.writeStringField("reason", verdict == null ? null : verdict.reason());
         writeCount(json, "input_lag", task.inputLag());
+        Stall stall = task.stall();
+        json.writeStringField(
+                "stall_cause", stall == null ? null : stall.cause().name());
+        json.writeStringField("stall_detail", stall == null ? null : stall.detail());
+        writeCount(json, "stalled_ms", stall == null ? 0 : stall.durationMs());
         writeCount(json, "restored_percent", task.restoredPercent());
         writeCount(json, "disk_bytes", task.diskBytes());
         json.writeArrayFieldStart("standbys");

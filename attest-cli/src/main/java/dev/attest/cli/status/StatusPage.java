@@ -17,7 +17,7 @@ final class StatusPage {
     private static final long MAX_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Supplier<StatusView> source;
-    private @Nullable String json;
+    private @Nullable StatusView status;
     private long readNanos;
 
     private StatusPage(Supplier<StatusView> source) {
@@ -27,18 +27,24 @@ final class StatusPage {
     static void servePage(HttpEndpoints endpoints, Supplier<StatusView> source) {
         StatusPage page = new StatusPage(source);
         endpoints.serve(Map.of(
-                "/", () -> readResource("index.html", "text/html"),
-                "/status.css", () -> readResource("status.css", "text/css"),
-                "/status.js", () -> readResource("status.js", "text/javascript"),
-                "/status.json", () -> new Response(200, "application/json", page.getJson())));
+                "/",
+                () -> readResource("index.html", "text/html"),
+                "/status.css",
+                () -> readResource("status.css", "text/css"),
+                "/status.js",
+                () -> readResource("status.js", "text/javascript"),
+                "/status.json",
+                () -> new Response(200, "application/json", StatusJson.formatStatus(page.getStatus())),
+                "/metrics",
+                () -> new Response(200, "text/plain; version=0.0.4", StatusMetrics.formatStatus(page.getStatus()))));
     }
 
-    private synchronized String getJson() {
-        if (json == null || System.nanoTime() - readNanos > MAX_AGE_NANOS) {
-            json = StatusJson.formatStatus(source.get());
+    private synchronized StatusView getStatus() {
+        if (status == null || System.nanoTime() - readNanos > MAX_AGE_NANOS) {
+            status = source.get();
             readNanos = System.nanoTime();
         }
-        return json;
+        return status;
     }
 
     private static Response readResource(String name, String contentType) {

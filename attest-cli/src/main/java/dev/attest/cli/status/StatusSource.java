@@ -7,6 +7,7 @@ import dev.attest.log.Log;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.placement.ClusterStatus;
 import dev.attest.placement.ClusterStatusReader;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,15 @@ public final class StatusSource implements AutoCloseable {
                 return StatusView.createView(
                         applicationId,
                         status,
-                        partition -> ranges.get(partition).join().start());
+                        partition -> ranges.get(partition).join().start(),
+                        CommittedLags.measureLags(
+                                log,
+                                changelog,
+                                status.inputs(),
+                                status.tasks().stream()
+                                        .filter(task -> !TaskRow.isAdvancing(task))
+                                        .map(ClusterStatus.Task::partition)
+                                        .toList()));
             });
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,6 +1,7 @@
 package dev.attest.cli.status;
 
 import dev.attest.cli.TextTable;
+import dev.attest.runtime.Stall;
 import dev.attest.task.Verdict;
 import java.time.Duration;
 import java.util.List;
@@ -35,15 +36,19 @@ final class StatusTable {
                 .sum();
         return String.format(
                 Locale.ROOT,
-                "%s: %d of %d tasks running on %d workers, input lag %,d%s%n%n%s%n%s",
+                "%s: %d of %d tasks running on %d workers, input lag %,d%s%s%s%nfeature level %d%s%n%n%s%n%s",
                 status.applicationId(),
                 status.countRunningTasks(),
                 status.tasks().size(),
                 status.workers().size(),
                 inputLag,
+                formatCount(status.countStalledTasks(), "task(s) stalled"),
+                formatCount(status.countTasksWithoutStandby(), "task(s) without a caught-up standby"),
                 formatLaggingStandbys(status),
+                status.featureLevel(),
+                formatCount(status.countTasksWithoutPartitioner(), "task(s) check no partitioner"),
                 workers,
-                formatTasks(status.tasks()));
+                formatTasks(status.tasks()) + (status.countStalledTasks() == 0 ? "" : formatStalls(status.tasks())));
     }
 
     private static String formatLaggingStandbys(StatusView status) {
@@ -51,7 +56,26 @@ final class StatusTable {
                 .flatMap(task -> task.standbys().stream())
                 .filter(standby -> !standby.isCaughtUp())
                 .count();
-        return count == 0 ? "" : ", " + count + " standby(s) not caught up";
+        return formatCount(count, "standby(s) not caught up");
+    }
+
+    private static String formatCount(long count, String subject) {
+        return count == 0 ? "" : ", " + count + " " + subject;
+    }
+
+    private static String formatStalls(List<TaskRow> tasks) {
+        TextTable table = new TextTable("STALLED", "FOR", "CAUSE", "DETAIL");
+        for (TaskRow task : tasks) {
+            Stall stall = task.stall();
+            if (stall != null) {
+                table.addRow(
+                        "task " + task.partition(),
+                        stall.durationMs() < 0 ? null : stall.durationMs() / 1000 + " s",
+                        stall.cause(),
+                        stall.detail());
+            }
+        }
+        return System.lineSeparator() + table;
     }
 
     private static String formatTasks(List<TaskRow> tasks) {

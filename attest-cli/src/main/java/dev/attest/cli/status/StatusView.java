@@ -11,18 +11,25 @@ import java.util.Set;
 import java.util.function.IntFunction;
 
 /** The status of an application at one time. */
-public record StatusView(String applicationId, List<WorkerRow> workers, List<TaskRow> tasks) {
+public record StatusView(String applicationId, int featureLevel, List<WorkerRow> workers, List<TaskRow> tasks) {
     /** A live worker. {@code runningCount} and {@code standbyCount} count its copies, and {@code brokerCount} the changelog leaders of its running tasks. */
     public record WorkerRow(
             ClusterStatus.Worker worker, boolean isCoordinator, int runningCount, int standbyCount, int brokerCount) {}
 
-    static StatusView createView(String applicationId, ClusterStatus status, IntFunction<Long> changelogStarts) {
+    static StatusView createView(
+            String applicationId,
+            ClusterStatus status,
+            IntFunction<Long> changelogStarts,
+            Map<Integer, Long> measuredLags) {
         Map<WorkerId, Integer> runningCounts = new HashMap<>();
         Map<WorkerId, Integer> standbyCounts = new HashMap<>();
         Map<WorkerId, Set<Integer>> leaders = new HashMap<>();
         List<TaskRow> tasks = new ArrayList<>();
         for (ClusterStatus.Task task : status.tasks()) {
-            TaskRow row = TaskRow.createRow(task, () -> changelogStarts.apply(task.partition()));
+            TaskRow row = TaskRow.createRow(
+                    task,
+                    () -> changelogStarts.apply(task.partition()),
+                    measuredLags.getOrDefault(task.partition(), -1L));
             tasks.add(row);
             if (task.owner() != null && row.isRunning()) {
                 runningCounts.merge(task.owner().workerId(), 1, Integer::sum);
@@ -39,7 +46,7 @@ public record StatusView(String applicationId, List<WorkerRow> workers, List<Tas
                         standbyCounts.getOrDefault(worker.id(), 0),
                         leaders.getOrDefault(worker.id(), Set.of()).size()))
                 .toList();
-        return new StatusView(applicationId, workers, tasks);
+        return new StatusView(applicationId, status.featureLevel(), workers, tasks);
     }
 
     public long countRunningTasks() {
@@ -48,5 +55,21 @@ public record StatusView(String applicationId, List<WorkerRow> workers, List<Tas
 
     public boolean isEveryTaskRunning() {
         return countRunningTasks() == tasks.size();
+    }
+
+    public long countStalledTasks() {
+        return tasks.stream().filter(task -> task.stall() != null).count();
+    }
+
+    /** Returns the number of tasks whose failover would have to restore state first. */
+    public long countTasksWithoutStandby() {
+        return tasks.stream()
+                .filter(task -> task.standbys().stream().noneMatch(TaskRow.Standby::isCaughtUp))
+                .count();
+    }
+
+    /** Returns the number of running tasks that would not detect a misrouted record. */
+    public long countTasksWithoutPartitioner() {
+        return tasks.stream().filter(TaskRow::isPartitioningUnchecked).count();
     }
 }

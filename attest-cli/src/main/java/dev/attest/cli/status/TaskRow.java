@@ -1,6 +1,7 @@
 package dev.attest.cli.status;
 
 import dev.attest.placement.ClusterStatus;
+import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param phase the owner's phase; or UNASSIGNED, ASSIGNED (not opened yet), WORKER_DOWN or HALTED
  * @param inputLag -1 if unknown
+ * @param stall why the task does not advance, or null. Its duration is -1 if unknown
  * @param restoredPercent the share of the changelog that an owner which is not running yet has read, or -1
  */
 public record TaskRow(
@@ -21,14 +23,16 @@ public record TaskRow(
         @Nullable String worker,
         @Nullable Verdict verdict,
         long inputLag,
+        @Nullable Stall stall,
         int restoredPercent,
         long diskBytes,
+        boolean isPartitioningUnchecked,
         List<Standby> standbys) {
     /** A copy that follows the changelog. {@code changelogLag} is -1 if unknown. */
     public record Standby(String worker, String phase, long changelogLag, boolean isCaughtUp) {}
 
     /** {@code changelogStart} gives the log start offset of the task's changelog, and is called only if needed. */
-    static TaskRow createRow(ClusterStatus.Task task, LongSupplier changelogStart) {
+    static TaskRow createRow(ClusterStatus.Task task, LongSupplier changelogStart, long measuredLag) {
         ClusterStatus.Copy owner = task.owner();
         CopyReport report = owner == null ? null : owner.report();
         String phase = owner == null ? "UNASSIGNED" : getPhase(owner);
@@ -37,14 +41,24 @@ public record TaskRow(
             phase = PhaseName.HALTED.name();
             verdict = new Verdict(Verdict.Kind.HALT, task.haltReason());
         }
+        Stall stall = findStall(task);
+        if (stall == null
+                && measuredLag > 0
+                && (report == null || report.phase() == PhaseName.STANDBY || report.phase() == PhaseName.CLOSED)) {
+            stall = new Stall(Stall.Cause.NO_LIVE_OWNER, "the task's worker has not begun to acquire it", -1);
+        }
         return new TaskRow(
                 task.partition(),
                 phase,
                 owner == null ? null : getWorkerName(owner),
                 verdict,
-                report == null ? -1 : report.inputLag(),
+                report != null && measuredLag < 0 && (isAdvancing(task) || report.inputLag() > 0)
+                        ? report.inputLag()
+                        : measuredLag,
+                stall,
                 report == null ? -1 : computeRestoredPercent(report, changelogStart),
                 report == null ? 0 : report.diskBytes(),
+                report != null && report.isPartitioningUnchecked(),
                 task.standbys().stream()
                         .map(copy -> new Standby(
                                 getWorkerName(copy),
@@ -58,6 +72,38 @@ public record TaskRow(
 
     public boolean isRunning() {
         return phase.equals(PhaseName.RUNNING.name());
+    }
+
+    /** Returns whether the task runs without a stall, so that its owner's lag is current. */
+    static boolean isAdvancing(ClusterStatus.Task task) {
+        return task.owner() != null
+                && getPhase(task.owner()).equals(PhaseName.RUNNING.name())
+                && findStall(task) == null;
+    }
+
+    private static @Nullable Stall findStall(ClusterStatus.Task task) {
+        ClusterStatus.Copy owner = task.owner();
+        if (task.haltReason() != null) {
+            return new Stall(Stall.Cause.HALTED, task.haltReason(), -1);
+        }
+        if (owner == null || owner.worker() == null) {
+            return new Stall(
+                    Stall.Cause.NO_LIVE_OWNER,
+                    owner == null ? "the task is not placed" : "the task's worker sends no heartbeats",
+                    -1);
+        }
+        CopyReport report = owner.report();
+        if (report == null) {
+            return null;
+        }
+        if (report.stall() != null) {
+            return report.stall().isSignificant() ? report.stall() : null;
+        }
+        // Heartbeats have no stalls at feature level 1.
+        if (report.phase() == PhaseName.HALTED && report.verdict() != null) {
+            return new Stall(Stall.Cause.HALTED, report.verdict().reason(), -1);
+        }
+        return report.inputLag() < 0 ? new Stall(Stall.Cause.UNKNOWN, "the worker's log names the cause", -1) : null;
     }
 
     private static int computeRestoredPercent(CopyReport report, LongSupplier changelogStart) {

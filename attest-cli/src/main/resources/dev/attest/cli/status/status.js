@@ -21,6 +21,7 @@ function createElement(tag, className, ...children) {
 }
 
 function getSeverity(task) {
+  if (task.stall_cause) return ["RESTORING", "BACKLOG"].includes(task.stall_cause) ? 1 : 2;
   if (task.phase === "RUNNING") return 0;
   return task.phase === "HALTED" || task.phase === "WORKER_DOWN" ? 2 : 1;
 }
@@ -37,13 +38,19 @@ function formatStandby(standby) {
   return standby.phase === "STANDBY" ? standby.worker : `${standby.worker} (${standby.phase})`;
 }
 
+function formatStall(task) {
+  if (!task.stall_cause) return "–";
+  const duration = task.stalled_ms === null ? "" : ` for ${Math.floor(task.stalled_ms / 1000)} s`;
+  return `${task.stall_cause}${duration}: ${task.stall_detail}`;
+}
+
 function matchesFilter(task) {
   const query = filter.value.trim().toLowerCase();
   if (/^\d+$/.test(query)) return task.partition === Number(query);
   if (latestStatus.workers.some((worker) => worker.name.toLowerCase() === query)) {
     return task.worker?.toLowerCase() === query;
   }
-  return [task.worker, task.phase, task.verdict, task.reason].join(" ").toLowerCase().includes(query);
+  return [task.worker, task.phase, formatStall(task), task.verdict, task.reason].join(" ").toLowerCase().includes(query);
 }
 
 function createTaskRow(task) {
@@ -55,6 +62,7 @@ function createTaskRow(task) {
     createElement("td", SEVERITY_CLASSES[getSeverity(task)], task.phase + progress),
     createElement("td", "", task.worker ?? "–"),
     createElement("td", "number", formatNumber(task.input_lag)),
+    createElement("td", "", formatStall(task)),
     createElement("td", "", task.standbys.map(formatStandby).join(", ") || "–"),
     createElement("td", "", task.verdict ?? "–"),
     createElement("td", "", task.reason ?? ""),
@@ -101,7 +109,10 @@ function renderSummary() {
   document.getElementById("application").textContent = latestStatus.application_id;
   document.getElementById("summary").textContent =
     `${formatNumber(runningCount)} of ${formatNumber(tasks.length)} tasks running on ${workers.length} workers · ` +
-    `input lag ${formatNumber(sumLag(tasks))} · read at ${latestTime}`;
+    `input lag ${formatNumber(sumLag(tasks))} · ${formatNumber(latestStatus.stalled_tasks)} stalled · ` +
+    `${formatNumber(latestStatus.tasks_without_standby)} without a caught-up standby · ` +
+    `${formatNumber(latestStatus.tasks_without_partitioner)} check no partitioner · ` +
+    `feature level ${latestStatus.feature_level} · read at ${latestTime}`;
 }
 
 async function refreshStatus() {

@@ -2,14 +2,16 @@ package dev.attest.cli.status;
 
 import dev.attest.control.WorkerId;
 import dev.attest.placement.ClusterStatus;
+import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** A cluster of 2,048 tasks on 160 workers, in which task 5 rebuilds, task 9 is halted and task 13's worker is down. */
+/** A cluster of 2,048 tasks on 160 workers, in which task 5 rebuilds, task 9 is halted, task 13's worker is down, and tasks 30 and 31 have not advanced for 12 s and 1 s. */
 final class SampleStatus {
     static final String MARKUP = "<img src=x onerror=\"document.title='changed'\">";
     static final int TASK_COUNT = 2048;
@@ -32,7 +34,10 @@ final class SampleStatus {
                 .mapToObj(partition -> createTask(partition, workers))
                 .toList();
         return StatusView.createView(
-                "payments", new ClusterStatus(workers.get(0).id(), workers, tasks), partition -> 100L);
+                "payments",
+                new ClusterStatus(workers.get(0).id(), workers, tasks, 2, List.of("payments")),
+                partition -> 100L,
+                Map.of(13, 700L, 30, 900L));
     }
 
     private static ClusterStatus.Task createTask(int partition, List<ClusterStatus.Worker> workers) {
@@ -61,6 +66,25 @@ final class SampleStatus {
         return new ClusterStatus.Copy(
                 worker.id(),
                 worker,
-                new CopyReport(partition, phase, 500, changelogLag, partition % 100, verdict, false, 0, 1000));
+                new CopyReport(
+                        partition,
+                        phase,
+                        500,
+                        changelogLag,
+                        partition % 100,
+                        verdict,
+                        false,
+                        0,
+                        1000,
+                        findStall(partition),
+                        partition == 40));
+    }
+
+    private static Stall findStall(int partition) {
+        return switch (partition) {
+            case 30 -> new Stall(Stall.Cause.INPUT_UNREACHABLE, "cannot fetch payments-30", 12_000);
+            case 31 -> new Stall(Stall.Cause.COMMIT_PENDING, "slow", 1_000);
+            default -> null;
+        };
     }
 }

@@ -2,6 +2,9 @@ package dev.attest.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.placement.ClusterStatus;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StatusFormatTest {
@@ -23,5 +26,35 @@ class StatusFormatTest {
         assertThat(StatusJson.formatStatus(status)).contains("""
                 "tasks":[{"partition":0,"phase":"RUNNING","worker":"worker-0","verdict":"REPLAY",\
                 "reason":"3 commits behind","input_lag":0,""");
+    }
+
+    @Test
+    void showsStallsMeasuredLagsAndMissingStandbysInEveryFormat() {
+        assertThat(StatusTable.formatStatus(status))
+                .contains(
+                        ", 3 task(s) stalled, 2 task(s) without a caught-up standby",
+                        "feature level 2, 1 task(s) check no partitioner")
+                .containsPattern("\n13 +WORKER_DOWN +\\S+ +700 ")
+                .containsPattern("\ntask 13 +- +NO_LIVE_OWNER ")
+                .containsPattern("\ntask 30 +12 s +INPUT_UNREACHABLE +cannot fetch payments-30");
+        assertThat(StatusJson.formatStatus(status))
+                .contains(
+                        "\"stalled_tasks\":3,\"tasks_without_standby\":2",
+                        "\"input_lag\":900,\"stall_cause\":\"INPUT_UNREACHABLE\"");
+        assertThat(StatusMetrics.formatStatus(status))
+                .contains(
+                        "attest_task_input_lag{task=\"13\"} 700.0",
+                        "attest_tasks_stalled{cause=\"HALTED\"} 1.0",
+                        "attest_tasks_without_standby 2.0");
+    }
+
+    @Test
+    void countsATaskWhoseStandbyIsNotPlacedYet() {
+        ClusterStatus cluster = new ClusterStatus(
+                null, List.of(), List.of(new ClusterStatus.Task(0, 0, null, List.of(), null)), 2, List.of());
+
+        assertThat(StatusView.createView("payments", cluster, partition -> 0L, Map.of())
+                        .countTasksWithoutStandby())
+                .isOne();
     }
 }
