@@ -1,5 +1,6 @@
 package dev.attest.membership;
 
+import dev.attest.log.LogDescription;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -34,7 +35,9 @@ final class BrokerProbe {
     private final long timeoutMs;
     private final SortedMap<Integer, Broker> brokers = new TreeMap<>();
     private Reachability reachability = Reachability.UNKNOWN;
-    private long pollMs;
+    private CompletableFuture<LogDescription> description = new CompletableFuture<>();
+ private long descriptionMs = Long.MIN_VALUE / 2;
+ private long pollMs;
     private long requestMs = Long.MIN_VALUE / 2;
 
     BrokerProbe(MembershipContext context) {
@@ -90,10 +93,18 @@ final class BrokerProbe {
         return reachability;
     }
 
-    private void sendRequests(long nowMs) {
+    /** The worker's own description can be too old to name the leaders, but serves until a new one has arrived. */
+private LogDescription pollDescription(long nowMs) {
+if (nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
+descriptionMs = nowMs;
+description = context.log().describeTopics(context.topics().listAll()); }
+return description.isDone() && !description.isCompletedExceptionally() ? description.join() : context.description().get();
+}
+
+private void sendRequests(long nowMs) {
         requestMs = nowMs;
         SortedMap<Integer, TopicPartition> partitionsByLeader = new TreeMap<>();
-        context.description().get().topics().forEach((name, topic) -> {
+        pollDescription(nowMs).topics().forEach((name, topic) -> {
             for (int partition = 0; partition < topic.getPartitionCount(); partition++) {
                 int leader = topic.leaders().get(partition);
                 if (leader >= 0 && !partitionsByLeader.containsKey(leader)) {

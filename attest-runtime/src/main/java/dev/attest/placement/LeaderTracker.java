@@ -121,7 +121,7 @@ final class LeaderTracker {
                 }
             }
             int replicaGroup = replicaGroups.computeIfAbsent(
-                    Set.of(changelog.leaders().get(partition)), key -> replicaGroups.size());
+                    Set.copyOf(changelog.replicas().get(partition)), key -> replicaGroups.size());
             result.add(new TaskView.Brokers(groupIds[partition], replicaGroup, taskLeaders));
         }
         return result;
