@@ -19,8 +19,8 @@ public interface Cursor extends AutoCloseable {
         }
     }
 
-    /** Longer than any wait for the response of a working broker. */
-    long MIN_STALL_MS = 2_000;
+    /** Longer than a long poll of a working broker. It delays the move of a task that cannot reach its input. */
+    long MIN_STALL_MS = 1_250;
 
     /**
      * The cursor has tried to fetch for {@code durationMs} without one successful response.

@@ -26,6 +26,9 @@ final class BrokerProbe {
         @Nullable
         CompletableFuture<?> request;
 
+        @Nullable
+        TopicPartition partition;
+
         long unansweredSinceMs = Long.MAX_VALUE;
         long answerMs = Long.MIN_VALUE / 2;
         long unreachableMs = Long.MIN_VALUE / 2;
@@ -36,8 +39,8 @@ final class BrokerProbe {
     private final SortedMap<Integer, Broker> brokers = new TreeMap<>();
     private Reachability reachability = Reachability.UNKNOWN;
     private CompletableFuture<LogDescription> description = new CompletableFuture<>();
- private long descriptionMs = Long.MIN_VALUE / 2;
- private long pollMs;
+    private long descriptionMs = Long.MIN_VALUE / 2;
+    private long pollMs;
     private long requestMs = Long.MIN_VALUE / 2;
 
     BrokerProbe(MembershipContext context) {
@@ -94,14 +97,17 @@ final class BrokerProbe {
     }
 
     /** The worker's own description can be too old to name the leaders, but serves until a new one has arrived. */
-private LogDescription pollDescription(long nowMs) {
-if (nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
-descriptionMs = nowMs;
-description = context.log().describeTopics(context.topics().listAll()); }
-return description.isDone() && !description.isCompletedExceptionally() ? description.join() : context.description().get();
-}
+    private LogDescription pollDescription(long nowMs) {
+        if (nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
+            descriptionMs = nowMs;
+            description = context.log().describeTopics(context.topics().listAll());
+        }
+        return description.isDone() && !description.isCompletedExceptionally()
+                ? description.join()
+                : context.description().get();
+    }
 
-private void sendRequests(long nowMs) {
+    private void sendRequests(long nowMs) {
         requestMs = nowMs;
         SortedMap<Integer, TopicPartition> partitionsByLeader = new TreeMap<>();
         pollDescription(nowMs).topics().forEach((name, topic) -> {
@@ -115,6 +121,11 @@ private void sendRequests(long nowMs) {
         brokers.keySet().retainAll(partitionsByLeader.keySet());
         partitionsByLeader.forEach((id, partition) -> {
             Broker broker = brokers.computeIfAbsent(id, key -> new Broker());
+            if (!partition.equals(broker.partition)) {
+                // The leaders have moved, so a pending request says nothing about this broker.
+                broker.partition = partition;
+                broker.request = null;
+            }
             if (broker.request == null) {
                 broker.unansweredSinceMs = Math.min(broker.unansweredSinceMs, nowMs);
                 broker.request = context.scheduling().watch(context.log().getOffsets(partition));

@@ -1,10 +1,12 @@
 package dev.attest.faults.chaos;
+
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static dev.attest.harness.cluster.ClusterAdmin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.attest.faults.log.KafkaFixture;
+
+import dev.attest.cli.status.TaskRow;
 import dev.attest.faults.process.PaymentsJob;
-import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.load.Workload;
 import dev.attest.harness.proxy.ProxyRule;
 import dev.attest.harness.proxy.ProxyRule.Action;
@@ -17,13 +19,10 @@ import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.attest.harness.cluster.BrokerOptions;
-import org.apache.kafka.common.ElectionType;
-import dev.attest.cli.status.TaskRow;
 
 /** An owner gets no answer from one broker, which its standby still reaches. */
 class UnreachableBrokerIT {
@@ -34,7 +33,8 @@ class UnreachableBrokerIT {
     void taskMovesToStandbyAndReturnsAfterTheCut(@TempDir Path directory) {
         var options = BrokerOptions.createForTests().withProperty("transaction.state.log.num.partitions", "1");
         try (ProxiedCluster brokers = ProxiedCluster.start(directory, 3, options);
-                PaymentsJob job = new PaymentsJob(brokers.cluster(), directory, "cut", 1, Duration.ofDays(7), Workload.DEFAULT)) {
+                PaymentsJob job =
+                        new PaymentsJob(brokers.cluster(), directory, "cut", 1, Duration.ofDays(7), Workload.DEFAULT)) {
             job.startWorker();
             job.waitForRunningTasks(status -> true);
             separateLeaders(brokers.cluster().getAdmin(), job);
@@ -44,10 +44,16 @@ class UnreachableBrokerIT {
             for (int brokerId : List.of(INPUT_BROKER, CHANGELOG_BROKER)) {
                 job.waitForRunningTasks(status -> isOwner(status.tasks().get(0), 0)
                         && status.tasks().get(0).standbys().stream().anyMatch(TaskRow.Standby::isCaughtUp));
-                try (ProxyRule cut = brokers.proxy().addRule(Action.HOLD_REQUEST, request -> request.brokerId() == brokerId && request.isFrom(PaymentsJob.getWorkerName(0)))) {
+                try (ProxyRule cut = brokers.proxy()
+                        .addRule(
+                                Action.HOLD_REQUEST,
+                                request -> request.brokerId() == brokerId
+                                        && request.isFrom(PaymentsJob.getWorkerName(0)))) {
                     long startNanos = System.nanoTime();
                     job.waitForRunningTasks(status -> isOwner(status.tasks().get(0), 1));
-                    System.out.printf("cut from broker %d: status shows the new owner after %d ms%n", brokerId, (System.nanoTime() - startNanos) / 1_000_000);
+                    System.out.printf(
+                            "cut from broker %d: status shows the new owner after %d ms%n",
+                            brokerId, (System.nanoTime() - startNanos) / 1_000_000);
                     job.checkResults();
                     assertThat(cut.getMatchCount()).isPositive();
                 }
@@ -65,18 +71,24 @@ class UnreachableBrokerIT {
 
     /** Broker 0 leads every topic but the input and the changelog. */
     private static void separateLeaders(Admin admin, PaymentsJob job) {
-        Map<String, Integer> leaders = Map.of(job.getInputTopic(), INPUT_BROKER, job.getApplicationId() + "-changelog", CHANGELOG_BROKER);
-        var topics = getResult(admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+        Map<String, Integer> leaders =
+                Map.of(job.getInputTopic(), INPUT_BROKER, job.getApplicationId() + "-changelog", CHANGELOG_BROKER);
+        var topics = getResult(
+                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
         Map<TopicPartition, Optional<NewPartitionReassignment>> assignments = new HashMap<>();
         for (String name : topics) {
             int leader = leaders.getOrDefault(name, 0);
-            assignments.put(new TopicPartition(name, 0), Optional.of(new NewPartitionReassignment(List.of(leader, (leader + 1) % 3, (leader + 2) % 3))));
+            assignments.put(
+                    new TopicPartition(name, 0),
+                    Optional.of(new NewPartitionReassignment(List.of(leader, (leader + 1) % 3, (leader + 2) % 3))));
         }
         getResult(admin.alterPartitionReassignments(assignments).all());
         waitUntil("the preferred leaders", () -> {
-            getResult(admin.electLeaders(ElectionType.PREFERRED, assignments.keySet()).partitions());
+            getResult(admin.electLeaders(ElectionType.PREFERRED, assignments.keySet())
+                    .partitions());
             return getResult(admin.describeTopics(topics).allTopicNames()).values().stream()
-                    .allMatch(topic -> topic.partitions().get(0).leader().id() == leaders.getOrDefault(topic.name(), 0));
+                    .allMatch(
+                            topic -> topic.partitions().get(0).leader().id() == leaders.getOrDefault(topic.name(), 0));
         });
     }
 }

@@ -38,9 +38,13 @@ class GracefulStopTest extends LoadedFleetTestBase {
         startWorkers(1, 1);
         long startMs = scheduler.getMonotonicMs();
         String changelog = environment.getTopics().getChangelog();
-        fleet.machines().get(1).setOnNextStart(process -> process.getConnection().setRoutesDown(route ->
-                IntStream.range((int) ((scheduler.getMonotonicMs() - startMs) / rebuildMs), TASK_COUNT)
-                        .anyMatch(partition -> route.equals(new Route(Route.Kind.FETCH, new TopicPartition(changelog, partition))))));
+        fleet.machines()
+                .get(1)
+                .setOnNextStart(process -> process.getConnection()
+                        .setRoutesDown(route -> IntStream.range(
+                                        (int) ((scheduler.getMonotonicMs() - startMs) / rebuildMs), TASK_COUNT)
+                                .anyMatch(partition -> route.equals(
+                                        new Route(Route.Kind.FETCH, new TopicPartition(changelog, partition))))));
         fleet.machines().get(1).setEnabled(true);
         runFor(10_000);
         WorkerProcess leaving = fleet.machines().get(0).getProcess();
