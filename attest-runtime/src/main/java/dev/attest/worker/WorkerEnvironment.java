@@ -1,15 +1,27 @@
 package dev.attest.worker;
 
 import dev.attest.log.Log;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.Clock;
 import dev.attest.store.StateDirectory;
 import dev.attest.task.WorkerListener;
 import java.util.random.RandomGenerator;
 
-/** Everything outside the runtime's state machines. The caller closes {@code log} and {@code directory}. */
+/** Everything outside the runtime's state machines. The caller closes {@code log}, {@code directory} and {@code peers}. */
 public record WorkerEnvironment(
         Log log,
         StateDirectory directory,
         Clock clock,
         RandomGenerator.SplittableGenerator random,
-        WorkerListener listener) {}
+        WorkerListener listener,
+        PeerNetwork peers) {
+    /** Describes a worker without a peer network. */
+    public WorkerEnvironment(
+            Log log,
+            StateDirectory directory,
+            Clock clock,
+            RandomGenerator.SplittableGenerator random,
+            WorkerListener listener) {
+        this(log, directory, clock, random, listener, PeerNetwork.DISABLED);
+    }
+}
