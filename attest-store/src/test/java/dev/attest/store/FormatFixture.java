@@ -32,12 +32,16 @@ final class FormatFixture {
     private FormatFixture() {}
 
     public static void main(String[] arguments) throws IOException {
-        Path output = Path.of(arguments[0]);
+        writeFixture(Path.of(arguments[0]), FormatVersion.valueOf(arguments[1]));
+    }
+
+    static void writeFixture(Path output, FormatVersion version) throws IOException {
         List<String> lines = new ArrayList<>();
         Consumer<CommitRecord> changelog = record ->
                 record.encodeParts(400).forEach(part -> lines.add(HexFormat.of().formatHex(part)));
         try (StateDirectory directory = openDirectory(output.resolve("state"))) {
             TaskStore store = directory.openTask(IDENTITY);
+            store.setMinFormatVersion(version);
             WriteBuffer buffer = store.openWriteBuffer(DEFINITIONS);
             for (int index = 1; index <= COMMIT_COUNT; index++) {
                 buffer.getKeyValueStore("totals").put(createKey(index), createValue(index));
@@ -75,7 +79,11 @@ final class FormatFixture {
     }
 
     static InputProgress createProgress(int index) {
-        return new InputProgress(new TreeMap<>(Map.of("payments", new InputPosition(1000L * index, 2))), 1000L * index);
+        return new InputProgress(
+                new TreeMap<>(Map.of("payments", new InputPosition(1000L * index, 2))),
+                1000L * index,
+                new TreeMap<>(Map.of("payments", new UUID(5, 6))),
+                new TreeMap<>(Map.of("partitioner", index < 20 ? "unknown" : "murmur2")));
     }
 
     static void assertFinalState(StateReader state) {

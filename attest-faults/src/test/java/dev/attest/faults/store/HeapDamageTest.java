@@ -1,6 +1,7 @@
 package dev.attest.faults.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputProgress;
@@ -92,6 +93,11 @@ class HeapDamageTest {
             assertThat(log.getLastHeader()).isNotNull();
         }
 
+        String committed = expected;
+        assertThatNoException().isThrownBy(() -> takeOverTask(committed));
+    }
+
+    private void takeOverTask(String expected) {
         for (boolean isStandby : List.of(true, false)) {
             try (StoreProcess copy = startProcess(2)) {
                 if (isStandby) {

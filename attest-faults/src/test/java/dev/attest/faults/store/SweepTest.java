@@ -1,6 +1,7 @@
 package dev.attest.faults.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.store.CommitChain;
@@ -182,7 +183,7 @@ class SweepTest {
             for (int count = 0;
                     count < 1000 && log.getLastHeader().rebuildStart().equals(header.rebuildStart());
                     count++) {
-                commit(process, buffer);
+                assertThatNoException().isThrownBy(() -> commit(process, buffer));
             }
 
             assertThat(log.getLastHeader().rebuildStart().sequence()).isGreaterThan(header.sequence());

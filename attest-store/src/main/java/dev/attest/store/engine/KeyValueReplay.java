@@ -8,13 +8,10 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StateReader;
-import dev.attest.store.StoreDefinition;
 import dev.attest.store.WindowedSetReader;
 import dev.attest.store.commit.EncodedCommitRecord;
-import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.LocalFileSystem;
 import dev.attest.store.kv.KeyValueTable;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +38,7 @@ public final class KeyValueReplay implements StateReader {
         if (record.isReset()) {
             state = createState();
         }
-        state.apply(record, committed.offset(), selectSections(record), null);
+        state.apply(record, committed.offset(), /* isKeyValueOnly= */ true, null);
     }
 
     public @Nullable CommitPoint getLastCommit() {
@@ -58,13 +55,6 @@ public final class KeyValueReplay implements StateReader {
     @Override
     public WindowedSetReader getWindowedSet(String name) {
         return state.getWindowedSet(name);
-    }
-
-    private static List<TableSection> selectSections(CommitRecord record) {
-        return ((EncodedCommitRecord) record)
-                .getSections().stream()
-                        .filter(section -> section.definition().kind() == StoreDefinition.Kind.KEY_VALUE)
-                        .toList();
     }
 
     private static TaskState createState() {

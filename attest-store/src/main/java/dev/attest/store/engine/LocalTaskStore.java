@@ -152,7 +152,7 @@ final class LocalTaskStore implements TaskStore {
         if (record.isReset() && state.getLastCommit() != null) {
             wipe();
         }
-        runOrFail(() -> state.apply(record, committed.offset(), record.getSections(), buffer));
+        runOrFail(() -> state.apply(record, committed.offset(), /* isKeyValueOnly= */ false, buffer));
         maintenance.policy.recordCommit(isRepeated ? 1 : record.getByteCount(), state.getMemtableBytes());
     }
 

@@ -6,6 +6,7 @@ import dev.attest.store.StoreDefinition;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
 import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.table.TableCommit;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,7 +26,9 @@ record RebuildPlan(long endSequence, Map<String, RebuildStart> sweepStarts) {
         for (TableSection section : ((EncodedCommitRecord) commit).getSections()) {
             if (section.definition().kind() == StoreDefinition.Kind.KEY_VALUE) {
                 sweepStarts.put(
-                        section.definition().name(), KeyValueTable.readRebuildStart(section.openReader(), sequence));
+                        section.definition().name(),
+                        KeyValueTable.readRebuildStart(
+                                section.openReader(), TableCommit.fromHeader(commit.getHeader(), 0)));
             }
         }
         return new RebuildPlan(sequence, sweepStarts);

@@ -16,6 +16,7 @@ import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.set.WindowedSetFactory;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableCommit;
@@ -158,18 +159,17 @@ final class TaskState implements StateReader, AutoCloseable {
         }
     }
 
-    /** Applies {@code sections} of {@code record}. {@code sealer} is the buffer that sealed it, if any. */
-    void apply(EncodedCommitRecord record, long offset, List<TableSection> sections, @Nullable TaskWriteBuffer sealer) {
+    /** Applies {@code record}. {@code sealer} is the buffer that sealed it, if any. */
+    void apply(EncodedCommitRecord record, long offset, boolean isKeyValueOnly, @Nullable TaskWriteBuffer sealer) {
         CommitHeader header = record.getHeader();
-        CommitHeader.Extension extension = header.extension();
-        TableCommit commit = new TableCommit(
-                header.sequence(),
-                extension == null ? offset : extension.schemaOffset(),
-                header.progress().streamTimeMs(),
-                header.getVersion());
+        TableCommit commit = TableCommit.fromHeader(header, offset);
         boolean isRepeated = isRepeatedBy(record);
-        for (TableSection section : isRepeated ? List.<TableSection>of() : sections) {
+        for (TableSection section : isRepeated ? List.<TableSection>of() : record.getSections()) {
             StoreDefinition definition = section.definition();
+            if (isKeyValueOnly && definition.kind() != StoreDefinition.Kind.KEY_VALUE) {
+                WindowedSetFactory.readSharedKeys(section.openReader(), commit);
+                continue;
+            }
             Store store = stores.get(definition.name());
             if (store == null || !store.definition().equals(definition)) {
                 store = new Store(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table of kind {@link StoreDefinition.Kind#KEY_VALUE}. Its commit section is the {@link SweepState}, the length and
- * entries of the delta, and then the swept entries.
+ * entries of the delta, and then the swept entries. In format version 2 it has no bytes if the store is empty and unchanged.
  */
 public final class KeyValueTable implements Table {
     private final TableContext context;
@@ -71,14 +71,20 @@ public final class KeyValueTable implements Table {
         };
     }
 
-    /** Returns the start of the last complete sweep, from the section of commit {@code sequence}. */
-    public static RebuildStart readRebuildStart(ByteReader section, long sequence) {
-        return SweepState.readFrom(section, sequence).getRebuildStart();
+    /** Returns the start of the last complete sweep, from the section of {@code commit}. */
+    public static RebuildStart readRebuildStart(ByteReader section, TableCommit commit) {
+        return readState(section, commit).getRebuildStart();
+    }
+
+    private static SweepState readState(ByteReader section, TableCommit commit) {
+        return section.getRemaining() == 0
+                ? new SweepState(new ContentSummary(), commit.asRebuildStart())
+                : SweepState.readFrom(section, commit.sequence());
     }
 
     /** Returns the count and digest that {@code section} states. */
     public static TableSummary readSummary(ByteReader section) {
-        ContentSummary content = ContentSummary.readFrom(section);
+        ContentSummary content = section.getRemaining() == 0 ? new ContentSummary() : ContentSummary.readFrom(section);
         return new TableSummary(content.entryCount, content.digest);
     }
 
@@ -153,8 +159,10 @@ public final class KeyValueTable implements Table {
         if (isSealedLayer) {
             state = getLayers().commitSealedLayer();
         } else if (commit.sequence() >= baseSequence) {
-            state = SweepState.readFrom(section, commit.sequence());
-            committed.applyEntries(section.readSizedSlice());
+            state = readState(section, commit);
+            ByteReader delta = section.getRemaining() == 0 ? section : section.readSizedSlice();
+            committed.applyEntries(
+                    commit.keys().getKeyCount() == 0 ? delta : PackedEntries.unpackEntries(delta, commit.keys()));
             if (!wasComplete) {
                 committed.applyEntries(section);
                 if (isComplete() && committed.getMemtableBytes() == 0) {
@@ -211,9 +219,17 @@ public final class KeyValueTable implements Table {
             open.advanceSweep(context, commit, committed, otherBytes + deltaBytes, windowStartSequence, entries);
             sweptBytes = entries.getLength() - deltaBytes;
         });
-        next.writeTo(section, commit.sequence());
-        section.writeVarLong(entries.getLength() - sweptBytes);
-        section.writeBytes(entries.getArray(), 0, entries.getLength());
+        if (commit.version() == FormatVersion.V1 || next.content.entryCount > 0 || entries.getLength() > 0) {
+            int deltaBytes = entries.getLength() - sweptBytes;
+            ByteReader delta = new ByteReader(entries.getArray(), 0, deltaBytes);
+            if (commit.keys().getKeyCount() > 0) {
+                delta = PackedEntries.packEntries(delta, commit.keys());
+            }
+            next.writeTo(section, commit.sequence());
+            section.writeVarLong(delta.getRemaining());
+            section.writeBytes(delta.getArray(), 0, delta.getRemaining());
+            section.writeBytes(entries.getArray(), deltaBytes, sweptBytes);
+        }
         return next.getRebuildStart();
     }
 

@@ -3,7 +3,9 @@ package dev.attest.store.set;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.table.SharedKeys;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 
 /** Assigns codes 0, 1, 2 and so on to distinct keys. */
 final class KeyDictionary {
@@ -132,6 +134,10 @@ final class KeyDictionary {
         return keyCount++;
     }
 
+    void writeSharedKeys(SharedKeys shared, ByteWriter output) {
+        shared.writeKeys(keys.getArray(), offsets, keyCount, output);
+    }
+
     /** Writes the length and the bytes of one key. */
     void writeKey(int code, ByteWriter output) {
         output.writeVarLong(getLength(code));
@@ -140,6 +146,25 @@ final class KeyDictionary {
 
     /** Reads {@code count} results of {@link #writeKey}, and returns the keys' codes in this dictionary. */
     int[] readKeys(ByteReader input, int count, PairHasher hasher) {
+        return addKeys(
+                input.getArray(),
+                count,
+                hasher,
+                (chunk, start) -> chunk.readKeys(input, Math.min(KeyChunk.MAX_SIZE, count - start)));
+    }
+
+    /** Returns the codes of {@code shared} in this dictionary. */
+    int[] addKeys(SharedKeys shared, PairHasher hasher) {
+        int count = shared.getKeyCount();
+        return addKeys(
+                shared.getArray(),
+                count,
+                hasher,
+                (chunk, start) -> chunk.selectKeys(shared, start, Math.min(KeyChunk.MAX_SIZE, count - start)));
+    }
+
+    /** {@code chunkLoader} fills a chunk with the keys in {@code array} from an index on. */
+    private int[] addKeys(byte[] array, int count, PairHasher hasher, ObjIntConsumer<KeyChunk> chunkLoader) {
         lookupsUntilScan -= count;
         if (lookupsUntilScan < 0) {
             lookupsUntilScan = Math.max(MIN_LOOKUPS_PER_SCAN, keyCount / KEYS_SCANNED_PER_LOOKUP);
@@ -148,12 +173,13 @@ final class KeyDictionary {
         KeyChunk chunk = KeyChunk.getForCurrentThread();
         int[] codes = new int[count];
         for (int start = 0; start < count; start += KeyChunk.MAX_SIZE) {
-            chunk.readKeys(input, Math.min(KeyChunk.MAX_SIZE, count - start), hasher);
+            chunkLoader.accept(chunk, start);
+            chunk.hashKeys(array, hasher);
             findCandidates(chunk, codes, start);
-            for (long misses = findMisses(input.getArray(), chunk, codes, start); misses != 0; misses &= misses - 1) {
+            for (long misses = findMisses(array, chunk, codes, start); misses != 0; misses &= misses - 1) {
                 int index = Long.numberOfTrailingZeros(misses);
                 codes[start + index] =
-                        findOrAddKey(chunk.hashes[index], input.getArray(), chunk.offsets[index], chunk.lengths[index]);
+                        findOrAddKey(chunk.hashes[index], array, chunk.offsets[index], chunk.lengths[index]);
             }
         }
         return codes;

@@ -4,6 +4,7 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.table.SharedKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,25 +17,46 @@ import org.jspecify.annotations.Nullable;
  *          stamp minus the previous entry's stamp or the expiry floor (signed varint, if it has one),
  *          member length (varint, for a raw member), packed member
  * </pre>
+ *
+ * In format version 2 the key count is doubled, plus 1 if the section is <em>packed</em>. Its keys are then
+ * {@link SharedKeys}, and an entry's key index is doubled. An odd value {@code 2n + 1} instead starts a series: this entry and
+ * the next {@code n}, which have no header, each use the first key that no entry has used yet.
  */
 final class SectionCodec {
     private static final int HAS_STAMP = 1 << Members.KIND_BITS;
     private static final int KEY_SHIFT = Members.KIND_BITS + 1;
 
+    private static final int PACKED = -1;
+
     private SectionCodec() {}
+
+    /** Writes a section that is not packed. */
+    static void writeSection(SetState state, EntryLog entries, BucketDigests digests, ByteWriter output) {
+        writeSection(state, entries, digests, null, output);
+    }
 
     /**
      * Hashes each key and entry again after writing it, so that damage on the heap does not reach the changelog.
      *
      * @param state the state after {@code entries}
      * @param digests receives the entries
+     * @param shared receives the keys if the section is packed; null to prevent that
      */
-    static void writeSection(SetState state, EntryLog entries, BucketDigests digests, ByteWriter output) {
+    static void writeSection(
+            SetState state, EntryLog entries, BucketDigests digests, @Nullable SharedKeys shared, ByteWriter output) {
         state.writeTo(output, state.buckets() == null ? FormatVersion.V1 : FormatVersion.V2);
         KeyDictionary keys = entries.getKeys();
-        output.writeVarLong(keys.getKeyCount());
+        int keyCount = keys.getKeyCount();
+        boolean isPacked =
+                shared != null && state.buckets() != null && keyCount > 0 && keyCount <= SharedKeys.MAX_KEY_COUNT;
+        output.writeVarLong(state.buckets() == null ? keyCount : 2L * keyCount + (isPacked ? 1 : 0));
+        if (shared != null && isPacked) {
+            keys.writeSharedKeys(shared, output);
+        }
         for (int code = 0; code < keys.getKeyCount(); code++) {
-            keys.writeKey(code, output);
+            if (!isPacked) {
+                keys.writeKey(code, output);
+            }
             if (entries.getHasher().hashKey(keys.getArray(), keys.getOffset(code), keys.getLength(code))
                     != keys.getHash(code)) {
                 throw new CorruptionException(
@@ -43,12 +65,20 @@ final class SectionCodec {
         }
         long previousStamp = state.expiryFloor();
         long digest = 0;
+        int nextKeyCode = 0;
+        int seriesEnd = 0;
         for (int offset = 0; offset < entries.getLength(); offset = entries.getNextOffset(offset)) {
             entries.requireWellFormed(offset);
             long stamp = entries.getStamp(offset);
             int shape = entries.getShape(offset);
             int flags = Members.getKind(shape) | (stamp == previousStamp ? 0 : HAS_STAMP);
-            output.writeVarLong((long) entries.getKeyCode(offset) << KEY_SHIFT | flags);
+            long keyCode = entries.getKeyCode(offset);
+            if (!isPacked || keyCode != nextKeyCode) {
+                output.writeVarLong((isPacked ? 2 * keyCode : keyCode) << KEY_SHIFT | flags);
+            } else if (nextKeyCode++ == seriesEnd) {
+                seriesEnd = findSeriesEnd(entries, offset);
+                output.writeVarLong((2L * (seriesEnd - nextKeyCode) + 1) << KEY_SHIFT | flags);
+            }
             if (stamp != previousStamp) {
                 output.writeSignedVarLong(stamp - previousStamp);
                 previousStamp = stamp;
@@ -64,23 +94,70 @@ final class SectionCodec {
         new Tally(entries.getEntryCount(), digest).verifyEquals(entries.getTally(), "a windowed set's new section");
     }
 
+    /** Returns the key code after the consecutive ones from {@code offset} on whose entries have one stamp and kind. */
+    private static int findSeriesEnd(EntryLog entries, int offset) {
+        long stamp = entries.getStamp(offset);
+        int kind = Members.getKind(entries.getShape(offset));
+        int keyCode = entries.getKeyCode(offset);
+        for (;
+                offset + EntryLog.HEADER_BYTES <= entries.getLength()
+                        && entries.getKeyCode(offset) == keyCode
+                        && entries.getStamp(offset) == stamp
+                        && Members.getKind(entries.getShape(offset)) == kind;
+                offset = entries.getNextOffset(offset)) {
+            keyCode++;
+        }
+        return keyCode;
+    }
+
+    /** Reads the keys of a packed section into {@code shared} and returns {@link #PACKED}, or else returns the key count. */
+    static int readKeyHeader(ByteReader input, SetState state, SharedKeys shared) {
+        long header = state.buckets() == null ? 2L * input.readVarInt() : input.readVarInt();
+        int keyCount = (int) (header / 2);
+        if (keyCount > (header % 2 == 1 ? SharedKeys.MAX_KEY_COUNT : input.getRemaining())) {
+            throw new CorruptionException(
+                    "a section with " + input.getRemaining() + " bytes cannot have " + keyCount + " keys");
+        }
+        if (header % 2 == 0) {
+            return keyCount;
+        }
+        shared.readKeys(input, keyCount);
+        return PACKED;
+    }
+
     /** Appends the entries that follow the state to {@code target} and {@code digests}. Returns their highest stamp. */
-    static long readEntries(ByteReader input, SetState state, EntryLog target, @Nullable BucketDigests digests) {
+    static long readEntries(
+            ByteReader input, SetState state, EntryLog target, @Nullable BucketDigests digests, SharedKeys shared) {
         KeyDictionary keys = target.getKeys();
         PairHasher hasher = target.getHasher();
-        int[] keyCodes = keys.readKeys(input, input.readVarIntAtMost(input.getRemaining()), hasher);
+        int keyCount = readKeyHeader(input, state, shared);
+        int[] keyCodes = keyCount == PACKED ? keys.addKeys(shared, hasher) : keys.readKeys(input, keyCount, hasher);
+        long header = 0;
+        long nextKeyIndex = 0;
+        long seriesEnd = 0;
         long stamp = state.expiryFloor();
         long maxStamp = SetState.NO_STAMP;
-        while (input.getRemaining() > 0) {
-            long header = input.readVarLong();
-            if (header >>> KEY_SHIFT >= keyCodes.length) {
+        while (nextKeyIndex < seriesEnd || input.getRemaining() > 0) {
+            long keyIndex = 0;
+            if (nextKeyIndex == seriesEnd) {
+                header = input.readVarLong();
+                keyIndex = header >>> KEY_SHIFT;
+                if (keyCount == PACKED) {
+                    seriesEnd += keyIndex % 2 * (keyIndex / 2 + 1);
+                    keyIndex /= 2;
+                }
+                if ((header & HAS_STAMP) != 0) {
+                    stamp += input.readSignedVarLong();
+                }
+            }
+            if (nextKeyIndex < seriesEnd) {
+                keyIndex = nextKeyIndex++;
+            }
+            if (keyIndex >= keyCodes.length) {
                 throw new CorruptionException(
-                        "an entry has key index " + (header >>> KEY_SHIFT) + " of " + keyCodes.length + " keys");
+                        "an entry has key index " + keyIndex + " of " + keyCodes.length + " keys");
             }
-            int keyCode = keyCodes[(int) (header >>> KEY_SHIFT)];
-            if ((header & HAS_STAMP) != 0) {
-                stamp += input.readSignedVarLong();
-            }
+            int keyCode = keyCodes[(int) keyIndex];
             maxStamp = Math.max(maxStamp, SetState.requireStamp(stamp));
             int kind = (int) header & Members.KIND_MASK;
             int length = kind == Members.RAW

@@ -2,6 +2,7 @@ package dev.attest.store.set;
 
 import dev.attest.store.FormatVersion;
 import dev.attest.store.io.ByteReader;
+import dev.attest.store.table.SharedKeys;
 import dev.attest.store.table.WindowedSetTable;
 import java.util.function.Consumer;
 
@@ -21,7 +22,7 @@ final class SetMigration implements WindowedSetTable.Migration {
     @Override
     public void addSection(ByteReader section, FormatVersion version) {
         EntryLog entries = new EntryLog(hasher);
-        SectionCodec.readEntries(section, SetState.readFrom(section, 0, version), entries, logged);
+        SectionCodec.readEntries(section, SetState.readFrom(section, 0, version), entries, logged, new SharedKeys());
         entries.releaseArray();
     }
 

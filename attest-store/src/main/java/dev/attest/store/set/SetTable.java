@@ -94,7 +94,7 @@ final class SetTable implements WindowedSetTable {
         EntryLog log = memtable.getLog();
         Tally before = log.getTally();
         int previousLength = log.getLength();
-        long maxStamp = SectionCodec.readEntries(section, next, log, memtableDigests);
+        long maxStamp = SectionCodec.readEntries(section, next, log, memtableDigests, commit.keys());
         Tally added = log.getTally().minus(before);
         if (hasState) {
             state.inserted().plus(added).verifyEquals(next.inserted(), subject);
@@ -224,7 +224,7 @@ final class SetTable implements WindowedSetTable {
                 getBuffer().advanceState(commit, entries.getTally(), state.hasDigests() || isMigrated || isEmpty);
         BucketLayout buckets = next.getOrCreateBuckets();
         BucketDigests added = new BucketDigests(buckets);
-        SectionCodec.writeSection(next, entries, added, section);
+        SectionCodec.writeSection(next, entries, added, commit.keys(), section);
         sealedDigest = next.computeDigest(() -> combineBuckets(buckets).plus(added.combineBuckets(buckets)));
         return liveCommits.findRebuildStart(next.getRetentionFloor(), commit);
     }

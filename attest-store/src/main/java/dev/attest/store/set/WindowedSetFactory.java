@@ -5,6 +5,7 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.Table;
+import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableSummary;
 import dev.attest.store.table.WindowedSetTable;
@@ -29,6 +30,11 @@ public final class WindowedSetFactory implements Table.Factory {
     public static TableSummary readSummary(ByteReader section) {
         Tally inserted = Tally.readFrom(section);
         return new TableSummary(inserted.count(), inserted.digest());
+    }
+
+    /** Reads only what {@code section} shares with the later sections of {@code commit}. */
+    public static void readSharedKeys(ByteReader section, TableCommit commit) {
+        SectionCodec.readKeyHeader(section, SetState.readFrom(section, 0, commit.version()), commit.keys());
     }
 
     @Override

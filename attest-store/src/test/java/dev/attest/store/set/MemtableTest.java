@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.table.SharedKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,8 @@ class MemtableTest {
         SectionCodec.writeSection(
                 SetState.EMPTY, memtable.sealLayer(), new BucketDigests(new BucketLayout(0, 0)), section);
         ByteReader input = new ByteReader(section.toByteArray());
-        SectionCodec.readEntries(input, SetState.readFrom(input, 1, FormatVersion.V1), memtable.getLog(), null);
+        SectionCodec.readEntries(
+                input, SetState.readFrom(input, 1, FormatVersion.V1), memtable.getLog(), null, new SharedKeys());
         memtable.dropSealedLayer(0);
         memtable.addPair(pair, 0, 2);
         memtable.sealLayer();
