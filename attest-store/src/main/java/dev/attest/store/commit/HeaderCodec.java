@@ -77,13 +77,16 @@ public final class HeaderCodec {
             throw new CorruptionException(
                     "commit " + sequence + " has a rebuild start " + rebuildAge + " commits earlier");
         }
+        InputProgress progress = new InputProgress(Collections.unmodifiableSortedMap(positions), streamTimeMs);
         return new CommitHeader(
                 sequence,
                 hash,
                 parentHash,
                 sessionId,
                 claimOffset,
-                new InputProgress(Collections.unmodifiableSortedMap(positions), streamTimeMs),
+                schema == null
+                        ? progress
+                        : progress.withTopicIds(schema.topicIds()).withAttributes(schema.attributes()),
                 new RebuildStart(sequence - rebuildAge, input.readVarLong()),
                 schema == null ? null : new CommitHeader.Extension(schema, schemaOffset, input.readLong()));
     }
