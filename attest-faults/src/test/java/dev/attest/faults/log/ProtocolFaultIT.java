@@ -42,6 +42,9 @@ class ProtocolFaultIT {
     private static final int SEED_COUNT = Integer.getInteger("seedCount", 2);
     private static final int MAX_CONCURRENT_SEEDS = 10;
 
+    /** These depose a broker while connections that were meant for another one still reach it. */
+    private static final long[] REGRESSION_SEEDS = {125, 144};
+
     private static final List<ApiKeys> APIS = List.of(
             ApiKeys.FETCH,
             ApiKeys.PRODUCE,
@@ -88,7 +91,8 @@ class ProtocolFaultIT {
     void everyOperationRecoversFromEveryFault() throws Exception {
         ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_SEEDS);
         try {
-            List<Callable<String>> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+            List<Callable<String>> runs = LongStream.concat(
+                            LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT), LongStream.of(REGRESSION_SEEDS))
                     .<Callable<String>>mapToObj(seed -> () -> runSeed(seed))
                     .toList();
             List<String> failures = new ArrayList<>();
@@ -154,9 +158,9 @@ class ProtocolFaultIT {
                 injectFault(fault, cluster, workload, new Random(random.nextLong()));
                 long startNanos = System.nanoTime();
                 workload.waitForProgress();
-                System.out.printf(
+                System.out.print(String.format(
                         "seed %d recovered from %s in %d ms%n",
-                        seed, fault, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                        seed, fault, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
                 cluster.silentId = VirtualCluster.NO_BROKER;
                 cluster.staleViews.clear();
                 cluster.rotateLeaders();

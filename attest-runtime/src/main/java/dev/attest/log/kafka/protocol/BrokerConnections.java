@@ -25,9 +25,11 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ExponentialBackoff;
@@ -50,6 +52,9 @@ public final class BrokerConnections implements AutoCloseable {
 
     private static final long ROUTING_CHECK_INTERVAL_MS = 1_000;
 
+    /** Keeps the handshakes of a precautionary reconnection out of the failover that precedes it. */
+    private static final long RECONNECT_DELAY_MS = 3_000;
+
     /** What a broker answers to a request that is meant for another one. */
     private static final Set<Errors> ROUTING_ERRORS =
             Set.of(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_COORDINATOR, Errors.UNKNOWN_TOPIC_ID);
@@ -64,6 +69,10 @@ public final class BrokerConnections implements AutoCloseable {
         long nextRoutingCheckMs;
         /** The consecutive checks that found one of {@link #ROUTING_ERRORS}. */
         int routingErrorCount;
+        /** Set when any broker leaves the cluster, because this connection may have reached it under another name. */
+        long suspectFromMs = NEVER;
+
+        boolean needsReconnect;
 
         Connection(int brokerId) {
             this.brokerId = brokerId;
@@ -74,7 +83,19 @@ public final class BrokerConnections implements AutoCloseable {
                 nextRoutingCheckMs = response.receivedTimeMs() + ROUTING_CHECK_INTERVAL_MS;
                 Set<Errors> errors = response.responseBody().errorCounts().keySet();
                 routingErrorCount = Collections.disjoint(errors, ROUTING_ERRORS) ? 0 : routingErrorCount + 1;
+                needsReconnect = routingErrorCount > 1
+                        || (response.receivedTimeMs() >= suspectFromMs
+                                && canBeFromDeposedLeader(response.responseBody()));
             }
+        }
+
+        /** A write to such a broker times out, which also ends the connection. */
+        private static boolean canBeFromDeposedLeader(AbstractResponse response) {
+            return response instanceof FetchResponse fetched
+                    ? fetched.data().responses().stream()
+                            .flatMap(topic -> topic.partitions().stream())
+                            .allMatch(data -> FetchResponse.recordsSize(data) == 0)
+                    : response.apiKey() == ApiKeys.LIST_OFFSETS;
         }
 
         private static boolean isRouted(ClientResponse response) {
@@ -224,9 +245,11 @@ public final class BrokerConnections implements AutoCloseable {
         if (connection.responseDeadlineMs != NEVER) {
             return false;
         }
-        if (connection.routingErrorCount > 1) {
+        if (connection.needsReconnect) {
             // The host name may have resolved to another broker, which the metadata does not show.
+            connection.needsReconnect = false;
             connection.routingErrorCount = 0;
+            connection.suspectFromMs = NEVER;
             client.disconnect(broker.idString());
         }
         if (client.ready(broker, nowMs)) {
@@ -380,7 +403,12 @@ public final class BrokerConnections implements AutoCloseable {
     private void closeUnusableConnections(List<Node> previousBrokers) {
         boolean closesAll = refresher.takeResetRequest();
         if (closesAll || !previousBrokers.equals(refresher.fetchNodes())) {
+            boolean hasLostBroker = previousBrokers.stream()
+                    .anyMatch(broker -> broker.id() >= 0 && metadata.fetch().nodeById(broker.id()) == null);
             connections.forEach((id, connection) -> {
+                if (hasLostBroker) {
+                    connection.suspectFromMs = Math.min(connection.suspectFromMs, getNowMs() + RECONNECT_DELAY_MS);
+                }
                 boolean hasLeft = connection.brokerId >= 0
                         && metadata.fetch().nodeById(connection.brokerId) == null
                         && previousBrokers.stream().anyMatch(broker -> broker.id() == connection.brokerId);
