@@ -75,11 +75,24 @@ class FeatureLevelTest {
         appendRecord(new ControlRecord.LevelHold());
         deployment.deploy(SHORT_WINDOW, 0);
         startVersion1Worker(LONG_WINDOW);
+        assertThat(processRetryAfterThreeHours()).containsExactly("a");
+    }
+
+    @Test
+    void longerWindowWaitsForAVersion1WorkerThatCannotApplyIt() {
+        appendRecord(new ControlRecord.LevelHold());
+        deployment.deploy(SHORT_WINDOW, 0);
+        startVersion1Worker(SHORT_WINDOW);
+        deployment.deploy(LONG_WINDOW, 0);
+        assertThat(processRetryAfterThreeHours()).containsExactly("a", "a");
+    }
+
+    private List<String> processRetryAfterThreeHours() {
         deployment.sendToAll(
                 "input", "a", Scheduler.START_EPOCH_MS - Duration.ofHours(3).toMillis());
         deployment.sendToAll("input", "a", Scheduler.START_EPOCH_MS);
         deployment.settle();
-        assertThat(deployment.readValues("output", 1)).containsExactly("a");
+        return deployment.readValues("output", 1);
     }
 
     private void startVersion1Worker(Application application) {
