@@ -222,9 +222,9 @@ final class IdentityRegistration implements AutoCloseable {
     private void logDifference(Agreement agreement) {
         if (!own.equals(agreement.getDefinition())) {
             LOGGER.warn(
-                    "This worker's definition {}. That takes effect when all workers have it; until then this worker {}. See 'attest upgrade'",
+                    "This worker's definition {}. Until all workers have the same one, this worker {}. See 'attest upgrade'",
                     own.describeChange(agreement.getDefinition()),
-                    runnableAgreement == null ? "runs no task" : "applies the windows that the others do");
+                    runnableAgreement == null ? "runs no task" : "applies the agreed windows instead of its own");
         }
     }
 

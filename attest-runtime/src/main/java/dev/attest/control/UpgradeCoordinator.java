@@ -121,7 +121,9 @@ public final class UpgradeCoordinator {
             reconciler.append(new ControlRecord.Proposal(1, nonces.get(), own));
         } else if (agreement.findConflict(own) == null
                 && !control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())) {
-            LOGGER.warn("All workers have a new definition, which {}", own.describeChange(agreement.getDefinition()));
+            LOGGER.warn(
+                    "All workers have a new definition, which {}",
+                    own.describeChange(agreement.getRecordedDefinition()));
             reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), own));
         }
     }
