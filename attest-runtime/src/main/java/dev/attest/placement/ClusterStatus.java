@@ -1,5 +1,6 @@
 package dev.attest.placement;
 
+import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.task.CopyReport;
 import java.util.List;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param inputs empty if the control topic does not name them
  */
 public record ClusterStatus(
-        @Nullable WorkerId coordinator, List<Worker> workers, List<Task> tasks, int featureLevel, List<String> inputs) {
+        @Nullable WorkerId coordinator,
+        List<Worker> workers,
+        List<Task> tasks,
+        UpgradeStatus upgrade,
+        List<String> inputs) {
     /** A live worker. See {@link WorkerReport} for {@code stalledMs} and {@code isLeaving}. */
     public record Worker(
             WorkerId id, String name, String zone, int threadCount, long uptimeMs, long stalledMs, boolean isLeaving) {}

@@ -1,8 +1,10 @@
 package dev.attest.placement;
 
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.TaskControl;
+import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Heartbeat;
 import dev.attest.task.CopyReport;
@@ -36,8 +38,16 @@ final class ClusterStatusBuilder {
                         .mapToObj(partition ->
                                 builder.createTask(partition, leaders.get(partition), control.getTask(partition)))
                         .toList(),
-                control.getFeatureLevel().getNumber(),
-                List.of());
+                UpgradeStatus.create(control),
+                listInputs(control.getAgreement()));
+    }
+
+    private static List<String> listInputs(@Nullable Agreement agreement) {
+        return agreement == null
+                ? List.of()
+                : agreement.getDefinition().topics().keySet().stream()
+                        .filter(agreement.getDefinition()::isInput)
+                        .toList();
     }
 
     private void addWorker(Heartbeat heartbeat) {

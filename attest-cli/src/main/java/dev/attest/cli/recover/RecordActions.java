@@ -72,9 +72,9 @@ final class RecordActions implements AutoCloseable {
             String name, List<Integer> partitions, @Nullable RecordId named, @Nullable String deadLetterTopic) {
         Action action = Action.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
         StatusView status = source.readStatus();
-        if (status.featureLevel() < 2) {
+        if (status.upgrade().featureLevel() < 2) {
             throw new IllegalStateException(name + " needs feature level 2, but the application is at level "
-                    + status.featureLevel() + ": upgrade every worker");
+                    + status.upgrade().featureLevel() + ": see 'attest upgrade show'");
         }
         if (action != Action.RETRY && partitions.isEmpty()) {
             throw new IllegalArgumentException(name + " needs --partition");

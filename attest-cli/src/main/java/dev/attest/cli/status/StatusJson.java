@@ -20,7 +20,12 @@ final class StatusJson {
             json.setHighestNonEscapedChar(126);
             json.writeStartObject();
             json.writeStringField("application_id", status.applicationId());
-            json.writeNumberField("feature_level", status.featureLevel());
+            json.writeNumberField("feature_level", status.upgrade().featureLevel());
+            json.writeArrayFieldStart("pending_changes");
+            for (String change : status.upgrade().pendingChanges()) {
+                json.writeString(change);
+            }
+            json.writeEndArray();
             json.writeNumberField("stalled_tasks", status.countStalledTasks());
             json.writeNumberField("tasks_without_standby", status.countTasksWithoutStandby());
             json.writeNumberField("tasks_without_partitioner", status.countTasksWithoutPartitioner());

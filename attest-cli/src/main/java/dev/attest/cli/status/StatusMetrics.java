@@ -13,7 +13,7 @@ final class StatusMetrics {
     static String formatStatus(StatusView status) {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         addGauge(registry, "attest.workers", status.workers().size());
-        addGauge(registry, "attest.feature.level", status.featureLevel());
+        addGauge(registry, "attest.feature.level", status.upgrade().featureLevel());
         addGauge(registry, "attest.tasks.without.standby", status.countTasksWithoutStandby());
         addGauge(registry, "attest.tasks.without.partitioner", status.countTasksWithoutPartitioner());
         for (Stall.Cause cause : Stall.Cause.values()) {

@@ -36,7 +36,7 @@ final class StatusTable {
                 .sum();
         return String.format(
                 Locale.ROOT,
-                "%s: %d of %d tasks running on %d workers, input lag %,d%s%s%s%nfeature level %d%s%n%n%s%n%s",
+                "%s: %d of %d tasks running on %d workers, input lag %,d%s%s%s%nfeature level %d%s%s%n%n%s%n%s",
                 status.applicationId(),
                 status.countRunningTasks(),
                 status.tasks().size(),
@@ -45,8 +45,11 @@ final class StatusTable {
                 formatCount(status.countStalledTasks(), "task(s) stalled"),
                 formatCount(status.countTasksWithoutStandby(), "task(s) without a caught-up standby"),
                 formatLaggingStandbys(status),
-                status.featureLevel(),
+                status.upgrade().featureLevel(),
                 formatCount(status.countTasksWithoutPartitioner(), "task(s) check no partitioner"),
+                status.upgrade().pendingChanges().stream()
+                        .map(change -> System.lineSeparator() + change.replaceAll("\\p{Cntrl}", " "))
+                        .collect(Collectors.joining()),
                 workers,
                 formatTasks(status.tasks()) + (status.countStalledTasks() == 0 ? "" : formatStalls(status.tasks())));
     }

@@ -1,5 +1,6 @@
 package dev.attest.cli.status;
 
+import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.placement.ClusterStatus;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 
 /** The status of an application at one time. */
-public record StatusView(String applicationId, int featureLevel, List<WorkerRow> workers, List<TaskRow> tasks) {
+public record StatusView(String applicationId, UpgradeStatus upgrade, List<WorkerRow> workers, List<TaskRow> tasks) {
     /** A live worker. {@code runningCount} and {@code standbyCount} count its copies, and {@code brokerCount} the changelog leaders of its running tasks. */
     public record WorkerRow(
             ClusterStatus.Worker worker, boolean isCoordinator, int runningCount, int standbyCount, int brokerCount) {}
@@ -46,7 +47,7 @@ public record StatusView(String applicationId, int featureLevel, List<WorkerRow>
                         standbyCounts.getOrDefault(worker.id(), 0),
                         leaders.getOrDefault(worker.id(), Set.of()).size()))
                 .toList();
-        return new StatusView(applicationId, status.featureLevel(), workers, tasks);
+        return new StatusView(applicationId, status.upgrade(), workers, tasks);
     }
 
     public long countRunningTasks() {

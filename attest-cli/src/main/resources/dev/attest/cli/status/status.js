@@ -112,7 +112,7 @@ function renderSummary() {
     `input lag ${formatNumber(sumLag(tasks))} · ${formatNumber(latestStatus.stalled_tasks)} stalled · ` +
     `${formatNumber(latestStatus.tasks_without_standby)} without a caught-up standby · ` +
     `${formatNumber(latestStatus.tasks_without_partitioner)} check no partitioner · ` +
-    `feature level ${latestStatus.feature_level} · read at ${latestTime}`;
+    [`feature level ${latestStatus.feature_level}`, ...latestStatus.pending_changes, `read at ${latestTime}`].join(" · ");
 }
 
 async function refreshStatus() {

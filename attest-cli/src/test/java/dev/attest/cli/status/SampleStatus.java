@@ -1,5 +1,6 @@
 package dev.attest.cli.status;
 
+import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.placement.ClusterStatus;
 import dev.attest.runtime.Stall;
@@ -35,7 +36,12 @@ final class SampleStatus {
                 .toList();
         return StatusView.createView(
                 "payments",
-                new ClusterStatus(workers.get(0).id(), workers, tasks, 2, List.of("payments")),
+                new ClusterStatus(
+                        workers.get(0).id(),
+                        workers,
+                        tasks,
+                        new UpgradeStatus(2, List.of("A new store waits for worker-3.")),
+                        List.of("payments")),
                 partition -> 100L,
                 Map.of(13, 700L, 30, 900L));
     }

@@ -2,6 +2,7 @@ package dev.attest.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.UpgradeStatus;
 import dev.attest.placement.ClusterStatus;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ class StatusFormatTest {
         assertThat(StatusTable.formatStatus(status))
                 .contains(
                         ", 3 task(s) stalled, 2 task(s) without a caught-up standby",
-                        "feature level 2, 1 task(s) check no partitioner")
+                        "feature level 2, 1 task(s) check no partitioner\nA new store waits")
                 .containsPattern("\n13 +WORKER_DOWN +\\S+ +700 ")
                 .containsPattern("\ntask 13 +- +NO_LIVE_OWNER ")
                 .containsPattern("\ntask 30 +12 s +INPUT_UNREACHABLE +cannot fetch payments-30");
@@ -51,7 +52,11 @@ class StatusFormatTest {
     @Test
     void countsATaskWhoseStandbyIsNotPlacedYet() {
         ClusterStatus cluster = new ClusterStatus(
-                null, List.of(), List.of(new ClusterStatus.Task(0, 0, null, List.of(), null)), 2, List.of());
+                null,
+                List.of(),
+                List.of(new ClusterStatus.Task(0, 0, null, List.of(), null)),
+                new UpgradeStatus(2, List.of()),
+                List.of());
 
         assertThat(StatusView.createView("payments", cluster, partition -> 0L, Map.of())
                         .countTasksWithoutStandby())

@@ -1,0 +1,296 @@
+package dev.attest.faults.chaos;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.attest.Attest;
+import dev.attest.RunningWorker;
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.TimerSpec;
+import dev.attest.api.Topic;
+import dev.attest.api.TransientException;
+import dev.attest.config.AttestConfig;
+import dev.attest.faults.process.CommandResult;
+import dev.attest.faults.process.Transactions;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.metrics.WorkerMetrics;
+import dev.attest.payments.Payments;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator resolves failed records with {@code attest recover}, while the worker keeps running. */
+class FailedRecordIT {
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static LocalCluster cluster;
+
+    private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    private final Set<String> failingValues = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> firstAttemptNanos = new ConcurrentHashMap<>();
+    private final CountDownLatch hangEnd = new CountDownLatch(1);
+    private String applicationId;
+
+    @BeforeAll
+    static void startBroker() {
+        cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
+    }
+
+    @Test
+    void operatorRetriesSkipsAndDeadLettersExactlyTheFailedRecord() {
+        createTopics("manual");
+        failingValues.addAll(List.of("retried", "skipped", "copied", "timer of last"));
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(0, "first", "retried", "skipped", "copied", "last");
+            waitUntil(() -> assertThat(runAttest(0, "status")).contains("HALTED", "FAILED_RECORD", "offset 1:"));
+            assertThat(runAttest(0, "status", "--json")).contains("\"input_lag\":4,");
+            waitUntil(() -> assertThat(registry.get("attest.task.input.lag")
+                            .tag("task", "0")
+                            .gauge()
+                            .value())
+                    .isEqualTo(4));
+            assertThat(runAttest(1, "recover")).contains("offset 1:", "skip --partition");
+            sendValues(1, "other task");
+            waitUntil(() -> assertThat(readValues("output")).containsExactlyInAnyOrder("first", "other task"));
+            assertThat(runAttest(2, "recover", "skip", "--partition=1")).contains("no failed record");
+            assertThat(runAttest(2, "recover", "skip", "--partition=0", "--topic=manual-input", "--offset=4"))
+                    .contains("is blocked by");
+            assertThat(runAttest(0, "recover", "skip", "--partition=0", "--dry-run"))
+                    .contains("Would skip");
+
+            double failureCount =
+                    registry.get("attest.record.failures").counter().count();
+            assertThat(runAttest(1, "recover", "retry")).contains("Still blocked");
+            assertThat(registry.get("attest.record.failures").counter().count()).isGreaterThan(failureCount);
+            failingValues.remove("retried");
+            waitForFailure("offset 2:");
+            runAttest(0, "recover", "skip", "--partition=0");
+            waitForFailure("offset 3:");
+            runAttest(0, "recover", "dead-letter", "--partition=0", "--dead-letter-topic=manual-letters");
+            waitForFailure("#timers");
+            runAttest(0, "recover", "skip", "--partition=0");
+            sendValues(0, "after");
+
+            waitUntil(() -> assertThat(readValues("output"))
+                    .containsExactlyInAnyOrder("first", "other task", "retried", "last", "after"));
+            assertThat(readValues("letters")).containsExactly("copied");
+            assertThat(countRemovals("SKIPPED")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void onlyAnOperatorDeadLettersABriefOrRetriableFailure() {
+        createTopics("automatic");
+        failingValues.add("retriable");
+        try (RunningWorker unused = startWorker(
+                createBuilder().setDeadLetterTopic("automatic-letters").build())) {
+            sendValues(0, IntStream.range(0, 1_000).mapToObj(index -> "brief").toArray(String[]::new));
+            sendValues(0, "retriable", "last");
+            waitUntil(() -> assertThat(runAttest(0, "status")).contains("HALTED", "offset 1000:"));
+            assertThat(readValues("letters")).isEmpty();
+
+            runAttest(0, "recover", "dead-letter", "--partition=0");
+
+            waitUntil(() -> assertThat(readValues("output")).hasSize(1_001).endsWith("last"));
+            waitUntil(() -> assertThat(readValues("letters")).containsExactly("retriable"));
+            assertThat(countRemovals("DEAD_LETTERED")).isOne();
+        }
+    }
+
+    @Test
+    void outputThatTheBrokerBeginsToRefuseHaltsOnlyItsTaskUntilTheLimitIsRaised() {
+        createTopics("lowered");
+        String largeValue =
+                Stream.generate(() -> UUID.randomUUID().toString()).limit(5_000).collect(Collectors.joining());
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(0, "first");
+            waitUntil(() -> assertThat(readValues("output")).hasSize(1));
+            setOutputLimit(50_000);
+            sendValues(0, largeValue);
+            sendValues(1, "other task");
+
+            waitForFailure("offset 1:");
+            waitUntil(() -> assertThat(readValues("output")).containsExactly("first", "other task"));
+
+            setOutputLimit(1_000_000);
+            waitUntil(() -> assertThat(readValues("output")).hasSize(3));
+        }
+    }
+
+    @Test
+    void statusNamesTheRecordOnWhichAProcessorHangs() {
+        createTopics("hanging");
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(0, "first", "hang");
+
+            waitUntil(() -> assertThat(runAttest(0, "status"))
+                    .contains("PROCESSOR_HANGING", "topic hanging-input, partition 0, offset 1 has not returned"));
+            hangEnd.countDown();
+        }
+    }
+
+    @Test
+    void skippedAndUndecodablePaymentsAreRejected() {
+        createTopics("payments");
+        Application payments = Payments.createApplication("payments-input", "payments-output", Duration.ofDays(7));
+        String format = "{\"payment_id\":\"%s\",\"amount_minor\":1,\"currency\":\"EUR\"}";
+        try (RunningWorker unused = startWorker(payments)) {
+            sendValues(0, format.formatted("a"), " ".repeat(20 << 20));
+            waitUntil(() -> assertThat(readValues("output")).hasSize(2));
+            assertThat(countRemovals("REJECTED")).isOne();
+        }
+        sendValues(0, format.formatted("b"), format.formatted("c"));
+        runAttest(0, "recover", "skip", "--partition=0", "--topic=payments-input", "--offset=2");
+
+        try (RunningWorker unused = startWorker(payments)) {
+            waitUntil(() -> assertThat(readValues("output"))
+                    .satisfiesExactly(
+                            result -> assertThat(result).contains("accepted"),
+                            result -> assertThat(result).contains("rejected", "\"offset\":1}"),
+                            result ->
+                                    assertThat(result).contains("rejected", "skipped by an operator", "\"offset\":2}"),
+                            result -> assertThat(result).contains("accepted", "\"payment_count\":2")));
+        }
+    }
+
+    /** Forwards each value, and sets a timer that is due at once. */
+    private ApplicationBuilder createBuilder() {
+        Topic<String, String> input = Topic.of(applicationId + "-input", Serdes.String(), Serdes.String());
+        Topic<String, String> output = Topic.of(applicationId + "-output", Serdes.String(), Serdes.String());
+        TimerSpec<String> timers = TimerSpec.of("reminders", Serdes.String());
+        return Application.builder()
+                .addOutput(output)
+                .addTimers(timers, task -> (value, timeMs) -> failIfListed("timer of " + value))
+                .addInput(input, task -> record -> {
+                    String value = record.requireValue();
+                    task.getOutput(output).emit(record.getKey(), value);
+                    task.getTimers(timers).schedule(value.substring(0, 4), 0);
+                    failIfListed(value);
+                    long firstNanos = firstAttemptNanos.computeIfAbsent(value, unused -> System.nanoTime());
+                    if (value.equals("brief") && System.nanoTime() - firstNanos < TimeUnit.SECONDS.toNanos(1)) {
+                        throw new IllegalStateException("the service restarts");
+                    }
+                    if (value.equals("hang")) {
+                        hangEnd.await();
+                    }
+                });
+    }
+
+    private void failIfListed(String value) {
+        if (failingValues.contains(value)) {
+            throw new TransientException("cannot handle " + value);
+        }
+    }
+
+    private void createTopics(String id) {
+        applicationId = id;
+        Stream.of("input", "output", "letters").forEach(suffix -> cluster.createTopic(id + "-" + suffix, 2));
+    }
+
+    private void setOutputLimit(int limitBytes) {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, applicationId + "-output");
+        ConfigEntry limit = new ConfigEntry("max.message.bytes", Integer.toString(limitBytes));
+        ClusterAdmin.getResult(cluster.getAdmin()
+                .incrementalAlterConfigs(Map.of(topic, List.of(new AlterConfigOp(limit, AlterConfigOp.OpType.SET))))
+                .all());
+        waitUntil(() -> assertThat(ClusterAdmin.getResult(cluster.getAdmin()
+                                .describeConfigs(List.of(topic))
+                                .all())
+                        .get(topic)
+                        .get(limit.name())
+                        .value())
+                .isEqualTo(limit.value()));
+    }
+
+    private RunningWorker startWorker(Application application) {
+        AttestConfig config = AttestConfig.of(Map.of(
+                "bootstrap.servers",
+                cluster.getBootstrapServers(),
+                "application.id",
+                applicationId,
+                "state.dir",
+                directory.resolve("state")));
+        WorkerMetrics metrics = new WorkerMetrics(registry);
+        RunningWorker worker = Attest.start(application, config, metrics);
+        metrics.bindStatus(worker::getStatus);
+        return worker;
+    }
+
+    private double countRemovals(String outcome) {
+        return registry.get("attest.records.removed")
+                .tag("outcome", outcome)
+                .counter()
+                .count();
+    }
+
+    private void waitForFailure(String detail) {
+        waitUntil(() -> assertThat(runAttest(0, "status")).containsPattern("FAILED_RECORD.*" + detail));
+    }
+
+    private String runAttest(int expectedExitCode, String... arguments) {
+        Stream<String> connection =
+                Stream.of("--bootstrap-server=" + cluster.getBootstrapServers(), "--application-id=" + applicationId);
+        return CommandResult.runAttest(
+                        Stream.concat(Stream.of(arguments), connection).toArray(String[]::new))
+                .requireExitCode(expectedExitCode);
+    }
+
+    private void sendValues(int partition, String... values) {
+        Map<String, Object> settings = Map.of(
+                "bootstrap.servers",
+                cluster.getBootstrapServers(),
+                "compression.type",
+                "gzip",
+                "max.request.size",
+                100 << 20,
+                "buffer.memory",
+                100 << 20);
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            for (String value : values) {
+                var unused = producer.send(new ProducerRecord<>(applicationId + "-input", partition, "key", value));
+            }
+        }
+    }
+
+    private List<String> readValues(String suffix) {
+        return new Transactions(cluster, applicationId)
+                .readTopic(applicationId + "-" + suffix, IsolationLevel.READ_COMMITTED).stream()
+                        .map(record -> new String(record.value(), UTF_8))
+                        .toList();
+    }
+
+    private static void waitUntil(ThrowingRunnable assertion) {
+        await().atMost(Duration.ofSeconds(90))
+                .pollInterval(Duration.ofMillis(250))
+                .untilAsserted(assertion);
+    }
+}
