@@ -20,7 +20,9 @@ every 2 s, on another connection than its fetches; a busy task causes no lookup.
 what it waits for, so an unnamed wait is still reported, as `UNKNOWN`. Standbys measure too. `attest status` reads the last
 commit of each task that does not advance from the changelog, and so needs no worker.
 
-The per-record path gained two plain stores per call, for the offset of a hanging call, and one addition per write.
+The per-record path gained two plain stores per call, for the offset of a hanging call, and one addition per write. With
+`LibraryBenchmark` (5 million payments, 10,000 merchants, alternating runs on a loaded machine), processing took 1,180, 1,017
+and 1,052 ns before and 969, 1,123 and 1,092 ns after: no difference above the noise.
 
 ## Wrong guesses
 
