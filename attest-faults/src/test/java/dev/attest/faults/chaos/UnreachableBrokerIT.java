@@ -30,20 +30,18 @@ class UnreachableBrokerIT {
     private static final int INPUT_BROKER = 2;
 
     @Test
-    void taskMovesToStandbyAndReturnsAfterTheCut(@TempDir Path directory) {
+    void cutMovesTaskToStandbyButRestartOfBrokerDoesNot(@TempDir Path directory) {
         var options = BrokerOptions.createForTests().withProperty("transaction.state.log.num.partitions", "1");
         try (ProxiedCluster brokers = ProxiedCluster.start(directory, 3, options);
                 PaymentsJob job =
                         new PaymentsJob(brokers.cluster(), directory, "cut", 1, Duration.ofDays(7), Workload.DEFAULT)) {
-            job.startWorker();
-            job.waitForRunningTasks(status -> true);
+            job.setProperty("failure.timeout.ms", 10_000);
+ ChildProcess first = job.startWorker(); job.waitForRunningTasks(status -> true);
             separateLeaders(brokers.cluster().getAdmin(), job);
-            job.startWorker();
-            job.startLoad(load -> load.setRate(500));
+            ChildProcess second = job.startWorker(); job.startLoad(load -> load.setRate(500));
 
             for (int brokerId : List.of(INPUT_BROKER, CHANGELOG_BROKER)) {
-                job.waitForRunningTasks(status -> isOwner(status.tasks().get(0), 0)
-                        && status.tasks().get(0).standbys().stream().anyMatch(TaskRow.Standby::isCaughtUp));
+                waitForFirstPlacement(job);
                 try (ProxyRule cut = brokers.proxy()
                         .addRule(
                                 Action.HOLD_REQUEST,
@@ -59,13 +57,29 @@ class UnreachableBrokerIT {
                 }
             }
 
-            job.stopLoad();
+            waitForFirstPlacement(job);
+long expectedCount = countPlacements(first) + countPlacements(second);
+for (int brokerId : List.of(INPUT_BROKER, CHANGELOG_BROKER)) {
+ChildProcess broker = brokers.cluster().getBrokers().get(brokerId);
+broker.kill();
+broker.start();
+brokers.cluster().waitForBrokers();
+job.checkResults();
+}
+assertThat(countPlacements(first) + countPlacements(second)).isEqualTo(expectedCount);
+
+job.stopLoad();
             job.resendAndCheck();
             job.requireNoWipe();
         }
     }
 
-    private static boolean isOwner(TaskRow task, int workerIndex) {
+    private static void waitForFirstPlacement(PaymentsJob job) {
+job.waitForRunningTasks(status -> isOwner(status.tasks().get(0), 0) && status.tasks().get(0).standbys().stream().anyMatch(TaskRow.Standby::isCaughtUp)); }
+
+private static long countPlacements(ChildProcess worker) { return worker.readLog().lines().filter(line -> line.contains("Placing task")).count(); }
+
+private static boolean isOwner(TaskRow task, int workerIndex) {
         return PaymentsJob.getWorkerName(workerIndex).equals(task.worker());
     }
 
