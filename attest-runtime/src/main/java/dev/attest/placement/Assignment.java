@@ -24,19 +24,19 @@ final class Assignment {
     @Nullable
     WorkerView nextOwner;
 
-    Assignment(Snapshot snapshot, TaskView task, List<WorkerView> target) {
+    Assignment(ClusterView cluster, TaskView task, List<WorkerView> target) {
         this.task = task;
         this.target = target;
-        owner = snapshot.findOwner(task);
-        standbys = snapshot.resolveRestarts(task.getPlacement().standbys());
+        owner = cluster.findOwner(task);
+        standbys = cluster.resolveRestarts(task.getPlacement().standbys());
         standbys.remove(owner);
     }
 
     /** The previous owner's directory becomes the first standby. */
-    void setOwner(@Nullable WorkerView next, Snapshot snapshot) {
+    void setOwner(@Nullable WorkerView next, ClusterView cluster) {
         if (owner != null) {
-            standbys.remove(snapshot.resolveRestart(owner));
-            standbys.add(0, snapshot.resolveRestart(owner));
+            standbys.remove(cluster.resolveRestart(owner));
+            standbys.add(0, cluster.resolveRestart(owner));
         }
         standbys.remove(next);
         owner = next;

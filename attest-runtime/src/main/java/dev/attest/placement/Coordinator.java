@@ -4,7 +4,7 @@ import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.TaskControl;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
-import dev.attest.placement.Snapshot.Startup;
+import dev.attest.placement.ClusterView.Startup;
 import dev.attest.placement.TargetPlanner.Scope;
 import dev.attest.placement.WorkerView.Status;
 import dev.attest.runtime.Clock;
@@ -31,7 +31,7 @@ final class Coordinator {
     private final ReconcilerSettings limits;
     private final LoadTracker loads;
     private final LeaderTracker leaders;
-    private final SnapshotBuilder snapshots;
+    private final ClusterViewBuilder viewBuilder;
     private final PlacementWriter writer;
     private final RevokedClaimRemover remover;
     private int warmUpTaskCount = 1;
@@ -47,7 +47,7 @@ final class Coordinator {
         this.loads = loads;
         limits = ReconcilerSettings.create(context.settings().progressTimeoutMs());
         leaders = new LeaderTracker(context);
-        snapshots = new SnapshotBuilder(context, membership, waits);
+        viewBuilder = new ClusterViewBuilder(context, membership, waits);
         writer = new PlacementWriter(context);
         remover = new RevokedClaimRemover(context);
     }
@@ -69,21 +69,21 @@ final class Coordinator {
         if (isPlanDue && membership.getObservedMs() >= LoadTracker.WARM_UP_MS) {
             loads.updateWeights();
         }
-        Snapshot snapshot = snapshots.build(context.taskCount(), writer, loads, leaders, nowMs);
+        ClusterView cluster = viewBuilder.build(context.taskCount(), writer, loads, leaders, nowMs);
         if (isPlanDue) {
             nextPlanMs = Clock.computeNextTickMs(nowMs, PLAN_INTERVAL_MS);
-            unprotectedTaskCount = countUnprotectedTasks(snapshot);
+            unprotectedTaskCount = countUnprotectedTasks(cluster);
         }
         List<List<WorkerView>> targets = isPlanDue
-                        || snapshot.tasks.stream()
+                        || cluster.tasks.stream()
                                 .anyMatch(task -> task.control().placement() == null)
-                ? TargetPlanner.computeTargets(snapshot, selectScope(nowMs), planCount++, PlannerSettings.DEFAULT)
-                : TargetPlanner.readTargets(snapshot);
+                ? TargetPlanner.computeTargets(cluster, selectScope(nowMs), planCount++, PlannerSettings.DEFAULT)
+                : TargetPlanner.readTargets(cluster);
         List<Placement> placements =
-                MoveReconciler.computePlacements(snapshot, targets, isPlanDue && !hasBrokerFailed(nowMs), limits);
+                MoveReconciler.computePlacements(cluster, targets, isPlanDue && !hasBrokerFailed(nowMs), limits);
         placements.forEach(placement -> writePlacement(placement, nowMs));
         // A pass costs time in proportion to the tasks; this interval keeps it to a small share of a core.
-        boolean isIdleAndAlone = snapshot.workers.size() == 1 && placements.isEmpty();
+        boolean isIdleAndAlone = cluster.workers.size() == 1 && placements.isEmpty();
         nextReconcileMs = nowMs + (5L + context.taskCount() / 40) * (isIdleAndAlone ? SOLE_WORKER_INTERVAL_FACTOR : 1);
         return (reconciledChangeCount == countChanges() ? nextPlanMs : nextReconcileMs) - nowMs;
     }
@@ -111,19 +111,16 @@ final class Coordinator {
                 || membership.getObservedMs() < LoadTracker.WARM_UP_MS) {
             return;
         }
-        Snapshot actual =
-                snapshots.build(Math.min(warmUpTaskCount, context.taskCount()), writer, loads, leaders, nowMs);
+        ClusterView actual =
+                viewBuilder.build(Math.min(warmUpTaskCount, context.taskCount()), writer, loads, leaders, nowMs);
         List<WorkerView> workers = actual.workers.stream()
                 .map(worker -> actual.tasks.get(0).control().isOwner(worker.id())
                         ? WorkerView.createWithoutCopies(worker.id(), Status.ABSENT, worker.zone())
                         : worker)
                 .toList();
-        Snapshot snapshot = new Snapshot(workers, actual.tasks, actual.standbyCount, Startup.COMPLETE);
+        ClusterView cluster = new ClusterView(workers, actual.tasks, actual.standbyCount, Startup.COMPLETE);
         var unused = MoveReconciler.computePlacements(
-                snapshot,
-                TargetPlanner.computeTargets(snapshot, Scope.REPAIR, 0, PlannerSettings.DEFAULT),
-                true,
-                limits);
+                cluster, TargetPlanner.computeTargets(cluster, Scope.REPAIR, 0, PlannerSettings.DEFAULT), true, limits);
         warmUpTaskCount *= WARM_UP_GROWTH;
         nextPlanMs = nowMs + PLAN_INTERVAL_MS;
     }
@@ -133,9 +130,9 @@ final class Coordinator {
         return unprotectedTaskCount;
     }
 
-    private static int countUnprotectedTasks(Snapshot snapshot) {
-        return (int) snapshot.tasks.stream()
-                .filter(task -> snapshot.getHolders(task).stream()
+    private static int countUnprotectedTasks(ClusterView cluster) {
+        return (int) cluster.tasks.stream()
+                .filter(task -> cluster.getHolders(task).stream()
                         .noneMatch(worker -> task.control().isStandby(worker.id())
                                 && worker.reports(task, CopyReport::isCaughtUpStandby)))
                 .count();

@@ -33,16 +33,16 @@ final class MoveReconciler {
         boolean isAcquiring;
     }
 
-    private final Snapshot snapshot;
+    private final ClusterView cluster;
     private final ReconcilerSettings settings;
     private final List<Assignment> assignments;
     private final Map<WorkerView, Inflow> inflows = new HashMap<>();
 
-    private MoveReconciler(Snapshot snapshot, List<List<WorkerView>> targets, ReconcilerSettings settings) {
-        this.snapshot = snapshot;
+    private MoveReconciler(ClusterView cluster, List<List<WorkerView>> targets, ReconcilerSettings settings) {
+        this.cluster = cluster;
         this.settings = settings;
-        assignments = snapshot.tasks.stream()
-                .map(task -> new Assignment(snapshot, task, targets.get(task.partition())))
+        assignments = cluster.tasks.stream()
+                .map(task -> new Assignment(cluster, task, targets.get(task.partition())))
                 .toList();
     }
 
@@ -52,9 +52,9 @@ final class MoveReconciler {
      * @param mayTransfer whether a batch of optional transfers is due
      */
     static List<Placement> computePlacements(
-            Snapshot snapshot, List<List<WorkerView>> targets, boolean mayTransfer, ReconcilerSettings settings) {
-        MoveReconciler reconciler = new MoveReconciler(snapshot, targets, settings);
-        reconciler.assignments.forEach(new OwnerSelector(snapshot, settings, reconciler.assignments)::selectOwner);
+            ClusterView cluster, List<List<WorkerView>> targets, boolean mayTransfer, ReconcilerSettings settings) {
+        MoveReconciler reconciler = new MoveReconciler(cluster, targets, settings);
+        reconciler.assignments.forEach(new OwnerSelector(cluster, settings, reconciler.assignments)::selectOwner);
         if (mayTransfer) {
             reconciler.transferTasks();
         }
@@ -68,7 +68,7 @@ final class MoveReconciler {
     }
 
     private long getBytes(TaskView task) {
-        return Math.max(settings.minCopyBytes(), snapshot.getCopyBytes(task));
+        return Math.max(settings.minCopyBytes(), cluster.getCopyBytes(task));
     }
 
     /**
@@ -76,7 +76,7 @@ final class MoveReconciler {
      * with those (journal/handover.md).
      */
     private void transferTasks() {
-        int remainingCount = Math.max(settings.minTransferLimit(), snapshot.candidates.size() / 2);
+        int remainingCount = Math.max(settings.minTransferLimit(), cluster.candidates.size() / 2);
         List<Assignment> ready = new ArrayList<>();
         for (Assignment assignment : assignments) {
             WorkerView owner = assignment.owner;
@@ -101,7 +101,7 @@ final class MoveReconciler {
             boolean fits = inflow.transferCount < receiver.threadCount()
                     || (inflow.transferCount < 2 * inflow.runningCount && bytes <= settings.maxBytesInFlight());
             if (remainingCount > 0 && fits && !inflow.isAcquiring && !receiver.isCatchingUp()) {
-                assignment.setOwner(receiver, snapshot);
+                assignment.setOwner(receiver, cluster);
                 inflow.transferBytes = bytes;
                 inflow.transferCount++;
                 remainingCount--;
@@ -139,7 +139,7 @@ final class MoveReconciler {
                     || worker.status() == Status.PENDING) {
                 continue;
             }
-            if (readyCount < snapshot.standbyCount && worker.acceptsTasks() && worker.hasCopy(task)) {
+            if (readyCount < cluster.standbyCount && worker.acceptsTasks() && worker.hasCopy(task)) {
                 readyCount++;
             } else {
                 assignment.standbys.remove(worker);
@@ -168,7 +168,7 @@ final class MoveReconciler {
             }
         }
         additions.sort(Comparator.<Addition, Boolean>comparing(
-                        addition -> addition.assignment().standbys.size() >= snapshot.standbyCount)
+                        addition -> addition.assignment().standbys.size() >= cluster.standbyCount)
                 .thenComparingInt(addition -> addition.assignment().target.indexOf(addition.worker())));
         for (Addition addition : additions) {
             TaskView task = addition.assignment().task;
@@ -209,7 +209,7 @@ final class MoveReconciler {
                 owner.id().equals(current.owner()) && assignment.task.unchangedMs() >= settings.releaseTimeoutMs();
         List<Long> offsets = new ArrayList<>();
         for (Logged<Claim> claim : assignment.task.control().claims()) {
-            WorkerView holder = snapshot.getWorker(claim.value().worker());
+            WorkerView holder = cluster.getWorker(claim.value().worker());
             if (!holder.equals(owner)
                     && (holder.hasFailed()
                             || !Collections.disjoint(

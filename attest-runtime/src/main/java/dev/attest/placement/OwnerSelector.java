@@ -3,7 +3,7 @@ package dev.attest.placement;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.TaskControl;
 import dev.attest.membership.Heartbeat;
-import dev.attest.placement.Snapshot.Startup;
+import dev.attest.placement.ClusterView.Startup;
 import dev.attest.placement.WorkerView.Status;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a task whose owner cannot keep it to the copy that can run it soonest, whatever the target says. */
 final class OwnerSelector {
-    private final Snapshot snapshot;
+    private final ClusterView cluster;
     private final ReconcilerSettings settings;
     private final Map<WorkerView, Double> loads = new HashMap<>();
 
-    OwnerSelector(Snapshot snapshot, ReconcilerSettings settings, List<Assignment> assignments) {
+    OwnerSelector(ClusterView cluster, ReconcilerSettings settings, List<Assignment> assignments) {
         this.settings = settings;
-        this.snapshot = snapshot;
+        this.cluster = cluster;
         assignments.forEach(assignment -> addLoad(assignment, assignment.owner));
     }
 
@@ -36,7 +36,7 @@ final class OwnerSelector {
     }
 
     private void setOwner(Assignment assignment, @Nullable WorkerView next) {
-        assignment.setOwner(next, snapshot);
+        assignment.setOwner(next, cluster);
         addLoad(assignment, next);
     }
 
@@ -47,7 +47,7 @@ final class OwnerSelector {
         if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
             failOver(assignment);
         } else if (owner.status() == Status.LEAVING) {
-            if (!handOver(assignment, owner, worker -> true) && !snapshot.hasPendingWorker()) {
+            if (!handOver(assignment, owner, worker -> true) && !cluster.hasPendingWorker()) {
                 releaseTask(assignment);
             }
         } else if (owner.missesBroker() && owner.reports(task, Heartbeat::hasMovableStall)) {
@@ -64,8 +64,8 @@ final class OwnerSelector {
             Claim claim = control.claims().get(control.claims().size() - 1).value();
             if (claim.placementOffset() == control.placement().offset()
                     && !control.isOwner(claim.worker())
-                    && snapshot.getWorker(claim.worker()).canRun(assignment.task)) {
-                setOwner(assignment, snapshot.getWorker(claim.worker()));
+                    && cluster.getWorker(claim.worker()).canRun(assignment.task)) {
+                setOwner(assignment, cluster.getWorker(claim.worker()));
             }
         }
     }
@@ -87,15 +87,15 @@ final class OwnerSelector {
         if (previous != null && previous.status() == Status.PENDING) {
             return;
         }
-        WorkerView restarted = previous == null ? null : snapshot.resolveRestart(previous);
-        WorkerView best = snapshot.startup == Startup.COMPLETE
+        WorkerView restarted = previous == null ? null : cluster.resolveRestart(previous);
+        WorkerView best = cluster.startup == Startup.COMPLETE
                 ? findBestCopy(assignment, restarted, worker -> true)
                 : findBestCopy(assignment, restarted, worker -> worker.equals(restarted) && worker.hasCopy(task));
-        if (best == null && snapshot.startup == Startup.AWAITING_DISKS) {
+        if (best == null && cluster.startup == Startup.AWAITING_DISKS) {
             best = findBestCopy(
                     assignment, restarted, worker -> assignment.standbys.contains(worker) && worker.hasCopy(task));
         }
-        if (best == null && snapshot.isComplete) {
+        if (best == null && cluster.isComplete) {
             best = selectBuilder(assignment, worker -> worker.canRun(task));
             if (best == null && (owner == null || owner.hasFailed())) {
                 // Every copy is blocked. An owner retries, and its disk may have recovered.
@@ -171,7 +171,7 @@ final class OwnerSelector {
     private @Nullable WorkerView findBestCopy(
             Assignment assignment, @Nullable WorkerView restarted, Predicate<WorkerView> condition) {
         TaskView task = assignment.task;
-        return snapshot.getHolders(task).stream()
+        return cluster.getHolders(task).stream()
                 .filter(worker -> !worker.equals(assignment.owner) && worker.canRun(task) && condition.test(worker))
                 .filter(worker -> worker.getOffset(task) >= 0 || assignment.standbys.contains(worker))
                 .min(Comparator.<WorkerView>comparingInt(worker -> rankCopy(assignment, worker, restarted))
@@ -201,7 +201,7 @@ final class OwnerSelector {
         return Stream.concat(assignment.standbys.stream(), assignment.target.stream())
                 .filter(condition)
                 .findFirst()
-                .or(() -> snapshot.candidates.stream()
+                .or(() -> cluster.candidates.stream()
                         .filter(condition)
                         .min(Comparator.<WorkerView, Boolean>comparing(worker -> !worker.isAvailable())
                                 .thenComparingDouble(worker -> getUtilization(worker, assignment.task))))

@@ -20,7 +20,7 @@ final class StandbyCost {
     private static final int CANNOT_BUILD = 8;
 
     private final TargetDraft draft;
-    private final Snapshot snapshot;
+    private final ClusterView cluster;
     private final boolean hasZones;
     private final int spread;
     private double lowestUtilization = -1;
@@ -28,9 +28,9 @@ final class StandbyCost {
 
     StandbyCost(TargetDraft draft) {
         this.draft = draft;
-        snapshot = draft.snapshot;
-        hasZones = snapshot.candidates.stream().map(WorkerView::zone).distinct().count() > 1;
-        spread = Math.max(1, Math.min(draft.settings.minSpread() * snapshot.standbyCount, draft.candidates.size() - 1));
+        cluster = draft.cluster;
+        hasZones = cluster.candidates.stream().map(WorkerView::zone).distinct().count() > 1;
+        spread = Math.max(1, Math.min(draft.settings.minSpread() * cluster.standbyCount, draft.candidates.size() - 1));
     }
 
     /** Counts the workers of {@code entry} that are present or awaited. */
@@ -43,8 +43,8 @@ final class StandbyCost {
     }
 
     void addMissingCopies(Entry entry) {
-        WorkerView owner = snapshot.findOwner(entry.task);
-        while (!entry.getNodes().isEmpty() && countCopies(entry) <= snapshot.standbyCount) {
+        WorkerView owner = cluster.findOwner(entry.task);
+        while (!entry.getNodes().isEmpty() && countCopies(entry) <= cluster.standbyCount) {
             Node best = owner != null && isEligible(entry, draft.getNode(owner))
                     ? draft.getNode(owner)
                     : selectStandby(entry, node -> true);
@@ -72,12 +72,12 @@ final class StandbyCost {
     /** While a task lacks a standby, a closed copy replaces a rebuild that has more left to read. */
     private @Nullable Node findRetainedCopy(Entry entry, Node standby) {
         TaskView task = entry.task;
-        List<WorkerView> holders = snapshot.getHolders(task);
+        List<WorkerView> holders = cluster.getHolders(task);
         long minOffset = standby.worker.getOffset(task) + CopyReport.MAX_CAUGHT_UP_LAG;
         long placedCount = holders.stream()
                 .filter(holder -> task.control().isStandby(holder.id()) && holder.hasCopy(task))
                 .count();
-        return placedCount >= snapshot.standbyCount
+        return placedCount >= cluster.standbyCount
                 ? null
                 : findBest(
                         entry,
@@ -126,7 +126,7 @@ final class StandbyCost {
     private @Nullable Node selectStandby(Entry entry, Predicate<Node> condition) {
 
         List<Node> nearby = new ArrayList<>(entry.group.owners);
-        snapshot.getHolders(entry.task).forEach(holder -> nearby.add(draft.getNode(holder)));
+        cluster.getHolders(entry.task).forEach(holder -> nearby.add(draft.getNode(holder)));
         Node best = findBest(entry, nearby, condition);
         return best != null && computePenalty(entry, best) == 0 ? best : findBest(entry, draft.candidates, condition);
     }
@@ -162,7 +162,7 @@ final class StandbyCost {
         WorkerView worker = node.worker;
         Node owner = entry.getOwner();
         int discount = entry.getNodes().contains(node) ? 2 : 0;
-        int maxInheritedCount = (owner.owned.size() * snapshot.standbyCount + spread - 1) / spread;
+        int maxInheritedCount = (owner.owned.size() * cluster.standbyCount + spread - 1) / spread;
         // The tasks of a gone owner stay with their first standby.
         String zone = (owner.worker.status() == Status.GONE && entry.getNodes().size() > 1
                         ? entry.getNodes().get(1)
@@ -182,7 +182,7 @@ final class StandbyCost {
     }
 
     private double getShare(Node node) {
-        return draft.getTaskShare(node) * snapshot.standbyCount;
+        return draft.getTaskShare(node) * cluster.standbyCount;
     }
 
     /** Returns the worker's standbys per thread after adding {@code addedCount}. */

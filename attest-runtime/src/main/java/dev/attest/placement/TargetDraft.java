@@ -118,7 +118,7 @@ final class TargetDraft {
         }
     }
 
-    final Snapshot snapshot;
+    final ClusterView cluster;
     final PlannerSettings settings;
 
     /** By partition. */
@@ -136,24 +136,24 @@ final class TargetDraft {
     private final double tasksPerThread;
     private final int sequence;
 
-    TargetDraft(Snapshot snapshot, PlannerSettings settings, int sequence) {
-        this.snapshot = snapshot;
+    TargetDraft(ClusterView cluster, PlannerSettings settings, int sequence) {
+        this.cluster = cluster;
         this.settings = settings;
         this.sequence = sequence;
-        candidates = snapshot.candidates.stream().map(this::getNode).toList();
+        candidates = cluster.candidates.stream().map(this::getNode).toList();
         available =
                 candidates.stream().filter(node -> node.worker.isAvailable()).toList();
-        tasksPerThread = (double) snapshot.tasks.size()
+        tasksPerThread = (double) cluster.tasks.size()
                 / Math.max(
                         1,
-                        snapshot.candidates.stream()
+                        cluster.candidates.stream()
                                 .mapToInt(WorkerView::threadCount)
                                 .sum());
-        for (TaskView task : snapshot.tasks) {
-            WorkerView owner = snapshot.findOwner(task);
+        for (TaskView task : cluster.tasks) {
+            WorkerView owner = cluster.findOwner(task);
             Group group = groups.computeIfAbsent(task.brokers().leaderGroup(), key -> new Group());
             Entry entry = new Entry(task, group, owner != null && owner.hasPhase(task, PhaseName.HALTED));
-            entry.edit(list -> snapshot.resolveRestarts(task.getTarget()).forEach(worker -> list.add(getNode(worker))));
+            entry.edit(list -> cluster.resolveRestarts(task.getTarget()).forEach(worker -> list.add(getNode(worker))));
             group.entries.add(entry);
             entries.add(entry);
         }
@@ -179,7 +179,7 @@ final class TargetDraft {
     }
 
     boolean isSmall(Entry entry) {
-        return snapshot.getCopyBytes(entry.task) <= settings.smallCopyBytes();
+        return cluster.getCopyBytes(entry.task) <= settings.smallCopyBytes();
     }
 
     /** Returns {@code list} from an index that differs from plan to plan, so that limited work skips nothing for good. */

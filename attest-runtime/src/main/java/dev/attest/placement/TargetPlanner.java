@@ -30,28 +30,28 @@ final class TargetPlanner {
         GROUP_BY_BROKER
     }
 
-    private final Snapshot snapshot;
+    private final ClusterView cluster;
     private final TargetDraft draft;
 
     private TargetPlanner(TargetDraft draft) {
         this.draft = draft;
-        snapshot = draft.snapshot;
+        cluster = draft.cluster;
     }
 
     /** Returns the stored target of each task: its owner and then its standbys. */
-    static List<List<WorkerView>> readTargets(Snapshot snapshot) {
-        return snapshot.tasks.stream()
-                .map(task -> snapshot.resolveRestarts(task.getTarget()))
+    static List<List<WorkerView>> readTargets(ClusterView cluster) {
+        return cluster.tasks.stream()
+                .map(task -> cluster.resolveRestarts(task.getTarget()))
                 .toList();
     }
 
     /** Returns the next target of each task. {@code sequence} counts the plans. */
     static List<List<WorkerView>> computeTargets(
-            Snapshot snapshot, Scope scope, int sequence, PlannerSettings settings) {
-        if (!snapshot.isComplete || snapshot.candidates.isEmpty()) {
-            return readTargets(snapshot);
+            ClusterView cluster, Scope scope, int sequence, PlannerSettings settings) {
+        if (!cluster.isComplete || cluster.candidates.isEmpty()) {
+            return readTargets(cluster);
         }
-        TargetDraft draft = new TargetDraft(snapshot, settings, sequence);
+        TargetDraft draft = new TargetDraft(cluster, settings, sequence);
         new TargetPlanner(draft).lowerCost(scope);
         return draft.entries.stream()
                 .map(entry -> entry.getNodes().stream().map(node -> node.worker).toList())
@@ -64,7 +64,7 @@ final class TargetPlanner {
         assignUnplacedTasks();
         // Copying state to cover for a worker that is about to return would be wasted.
         boolean mayOptimize = scope.compareTo(Scope.BALANCE_LOAD) >= 0
-                && snapshot.workers.stream().allMatch(worker -> worker.acceptsTasks() || !isInTarget(worker));
+                && cluster.workers.stream().allMatch(worker -> worker.acceptsTasks() || !isInTarget(worker));
         if (scope != Scope.REPAIR) {
             LoadCost.balance(draft, mayOptimize);
             if (mayOptimize && scope == Scope.GROUP_BY_BROKER) {
@@ -84,11 +84,11 @@ final class TargetPlanner {
 
     /** A worker that joins with an empty disk while another has failed is taken for its replacement. */
     private void substituteEmptyWorkers() {
-        Iterator<WorkerView> emptyWorkers = snapshot.candidates.stream()
+        Iterator<WorkerView> emptyWorkers = cluster.candidates.stream()
                 .filter(worker -> worker.isAvailable() && worker.copies().isEmpty() && !isInTarget(worker))
                 .toList()
                 .iterator();
-        for (WorkerView worker : snapshot.workers) {
+        for (WorkerView worker : cluster.workers) {
             if (worker.hasFailed() && isInTarget(worker) && emptyWorkers.hasNext()) {
                 Node failed = draft.getNode(worker);
                 Node replacement = draft.getNode(emptyWorkers.next());
@@ -108,7 +108,7 @@ final class TargetPlanner {
             adoptActualOwner(entry);
         }
         removeNodes(entry, node -> node.worker.isBlocked(task));
-        while (StandbyCost.countCopies(entry) > snapshot.standbyCount + 1) {
+        while (StandbyCost.countCopies(entry) > cluster.standbyCount + 1) {
             List<Node> nodes = entry.getNodes();
             Node surplus = nodes.stream()
                     .skip(1)
@@ -138,7 +138,7 @@ final class TargetPlanner {
     }
 
     private void adoptActualOwner(Entry entry) {
-        WorkerView owner = snapshot.findOwner(entry.task);
+        WorkerView owner = cluster.findOwner(entry.task);
         if (owner != null && owner.canRun(entry.task)) {
             entry.edit(nodes -> {
                 nodes.remove(draft.getNode(owner));
@@ -151,7 +151,7 @@ final class TargetPlanner {
     private void assignUnplacedTasks() {
         List<Entry> unplaced = draft.entries.stream()
                 .filter(entry -> entry.getNodes().isEmpty()
-                        && snapshot.getHolders(entry.task).isEmpty())
+                        && cluster.getHolders(entry.task).isEmpty())
                 .sorted(Comparator.<Entry>comparingInt(
                                 entry -> entry.task.brokers().leaderGroup())
                         .thenComparingInt(entry -> entry.task.brokers().replicaGroup()))

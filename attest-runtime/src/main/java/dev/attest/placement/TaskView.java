@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task in a {@link Snapshot}.
+ * One task in a {@link ClusterView}.
  *
  * @param unchangedMs for how long its owner and claims have been the same
  * @param weight its share of the load; the mean is about 1

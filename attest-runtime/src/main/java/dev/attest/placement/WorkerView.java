@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * One worker process in a {@link Snapshot}. Views are equal if their IDs are.
+ * One worker process in a {@link ClusterView}. Views are equal if their IDs are.
  *
  * @param copies its copies by partition; empty if it has failed
  * @param blockedPartitions the tasks whose copies on it are quarantined

@@ -8,7 +8,7 @@ import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Reachability;
-import dev.attest.placement.Snapshot.Startup;
+import dev.attest.placement.ClusterView.Startup;
 import dev.attest.placement.TargetPlanner.Scope;
 import dev.attest.placement.WorkerView.Status;
 import dev.attest.task.CopyReport;
@@ -121,14 +121,14 @@ final class ModelCluster {
                         weights[i],
                         new TaskView.Brokers(leaders[i], replicaGroups[i], Set.of(leaders[i]))))
                 .toList();
-        Snapshot snapshot = new Snapshot(
+        ClusterView cluster = new ClusterView(
                 workers.values().stream().map(ModelCluster::createView).toList(),
                 tasks,
                 standbyCount,
                 Startup.COMPLETE);
         return MoveReconciler.computePlacements(
-                snapshot,
-                TargetPlanner.computeTargets(snapshot, scope, planCount, PlannerSettings.DEFAULT),
+                cluster,
+                TargetPlanner.computeTargets(cluster, scope, planCount, PlannerSettings.DEFAULT),
                 scope != Scope.REPAIR,
                 limits);
     }

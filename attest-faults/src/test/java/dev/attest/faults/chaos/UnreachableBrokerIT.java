@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.cli.status.TaskRow;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.load.Workload;
 import dev.attest.harness.proxy.ProxyRule;
 import dev.attest.harness.proxy.ProxyRule.Action;
@@ -36,9 +37,11 @@ class UnreachableBrokerIT {
                 PaymentsJob job =
                         new PaymentsJob(brokers.cluster(), directory, "cut", 1, Duration.ofDays(7), Workload.DEFAULT)) {
             job.setProperty("failure.timeout.ms", 10_000);
- ChildProcess first = job.startWorker(); job.waitForRunningTasks(status -> true);
+            ChildProcess first = job.startWorker();
+            job.waitForRunningTasks(status -> true);
             separateLeaders(brokers.cluster().getAdmin(), job);
-            ChildProcess second = job.startWorker(); job.startLoad(load -> load.setRate(500));
+            ChildProcess second = job.startWorker();
+            job.startLoad(load -> load.setRate(500));
 
             for (int brokerId : List.of(INPUT_BROKER, CHANGELOG_BROKER)) {
                 waitForFirstPlacement(job);
@@ -58,28 +61,35 @@ class UnreachableBrokerIT {
             }
 
             waitForFirstPlacement(job);
-long expectedCount = countPlacements(first) + countPlacements(second);
-for (int brokerId : List.of(INPUT_BROKER, CHANGELOG_BROKER)) {
-ChildProcess broker = brokers.cluster().getBrokers().get(brokerId);
-broker.kill();
-broker.start();
-brokers.cluster().waitForBrokers();
-job.checkResults();
-}
-assertThat(countPlacements(first) + countPlacements(second)).isEqualTo(expectedCount);
+            long expectedCount = countPlacements(first) + countPlacements(second);
+            for (int brokerId : List.of(INPUT_BROKER, CHANGELOG_BROKER)) {
+                ChildProcess broker = brokers.cluster().getBrokers().get(brokerId);
+                broker.kill();
+                broker.start();
+                brokers.cluster().waitForBrokers();
+                job.checkResults();
+            }
+            assertThat(countPlacements(first) + countPlacements(second)).isEqualTo(expectedCount);
 
-job.stopLoad();
+            job.stopLoad();
             job.resendAndCheck();
             job.requireNoWipe();
         }
     }
 
     private static void waitForFirstPlacement(PaymentsJob job) {
-job.waitForRunningTasks(status -> isOwner(status.tasks().get(0), 0) && status.tasks().get(0).standbys().stream().anyMatch(TaskRow.Standby::isCaughtUp)); }
+        job.waitForRunningTasks(status -> isOwner(status.tasks().get(0), 0)
+                && status.tasks().get(0).standbys().stream().anyMatch(TaskRow.Standby::isCaughtUp));
+    }
 
-private static long countPlacements(ChildProcess worker) { return worker.readLog().lines().filter(line -> line.contains("Placing task")).count(); }
+    private static long countPlacements(ChildProcess worker) {
+        return worker.readLog()
+                .lines()
+                .filter(line -> line.contains("Placing task"))
+                .count();
+    }
 
-private static boolean isOwner(TaskRow task, int workerIndex) {
+    private static boolean isOwner(TaskRow task, int workerIndex) {
         return PaymentsJob.getWorkerName(workerIndex).equals(task.worker());
     }
 

@@ -3,7 +3,6 @@ package dev.attest.faults.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord;
-import dev.attest.control.ControlWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,8 +103,7 @@ class FailoverTest {
         ModelWorker successor = application.listSuccession().get(0);
         former.setPaused(false);
 
-        var unused = new ControlWriter(application.cluster.connect(), ModelApplication.TOPICS.getControl())
-                .append(lateBeacon);
+        var unused = former.writer.append(lateBeacon);
         application.scheduler.runFor(5_000);
 
         assertThat(application.listSuccession().get(0)).isSameAs(successor).isNotSameAs(former);

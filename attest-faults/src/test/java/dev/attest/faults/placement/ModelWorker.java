@@ -83,7 +83,7 @@ final class ModelWorker extends Loop {
     private final Scheduler scheduler;
 
     private final ControlReader control;
-    private final ControlWriter writer;
+    final ControlWriter writer;
     private final SortedMap<Integer, Copy> copies = new TreeMap<>();
     private PlacementActor placement;
     private long scheduledMs = Long.MAX_VALUE;
@@ -100,7 +100,7 @@ final class ModelWorker extends Loop {
         scheduler = application.scheduler;
         log = application.cluster.connect();
         control = new ControlReader(log, ModelApplication.TOPICS.getControl(), this);
-        writer = new ControlWriter(log, ModelApplication.TOPICS.getControl());
+        writer = new ControlWriter(log, ModelApplication.TOPICS.getControl(), control::getFeatureLevel);
         disk.keySet().forEach(partition -> copies.put(partition, new Copy()));
         setWakeup(() -> scheduleAt(scheduler.getMonotonicMs() + 1));
         wake();

@@ -11,7 +11,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The input of {@link TargetPlanner} and {@link MoveReconciler}. Immutable. */
-final class Snapshot {
+final class ClusterView {
     /** What a task without a live owner waits for while the cluster starts. */
     enum Startup {
         /** Workers are joining in quick succession, so each task waits for its owner's disk. */
@@ -41,7 +41,7 @@ final class Snapshot {
     private final List<List<WorkerView>> holders = new ArrayList<>();
     private final long[] copyBytes;
 
-    Snapshot(List<WorkerView> workers, List<TaskView> tasks, int standbyCount, Startup startup) {
+    ClusterView(List<WorkerView> workers, List<TaskView> tasks, int standbyCount, Startup startup) {
         this.workers = workers;
         this.tasks = tasks;
         this.standbyCount = standbyCount;

@@ -10,7 +10,7 @@ import dev.attest.membership.Member;
 import dev.attest.membership.MemberState;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
-import dev.attest.placement.Snapshot.Startup;
+import dev.attest.placement.ClusterView.Startup;
 import dev.attest.placement.WorkerView.Status;
 import dev.attest.task.CopyReport;
 import java.util.ArrayList;
@@ -23,8 +23,8 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Joins members, control records, loads and leaders into a {@link Snapshot}, and decides who is still awaited. */
-final class SnapshotBuilder {
+/** Joins members, control records, loads and leaders into a {@link ClusterView}, and decides who is still awaited. */
+final class ClusterViewBuilder {
     private record Ownership(@Nullable WorkerId owner, List<Logged<Claim>> claims) {}
 
     private final MembershipContext context;
@@ -33,7 +33,7 @@ final class SnapshotBuilder {
     private final @Nullable Ownership[] ownerships;
     private final long[] changeTimesMs;
 
-    SnapshotBuilder(MembershipContext context, Membership membership, WaitSettings settings) {
+    ClusterViewBuilder(MembershipContext context, Membership membership, WaitSettings settings) {
         this.context = context;
         this.membership = membership;
         this.settings = settings;
@@ -41,8 +41,8 @@ final class SnapshotBuilder {
         changeTimesMs = new long[context.taskCount()];
     }
 
-    /** Returns a snapshot of the first {@code taskCount} tasks. */
-    Snapshot build(int taskCount, PlacementWriter writer, LoadTracker loads, LeaderTracker leaders, long nowMs) {
+    /** Returns a view of the first {@code taskCount} tasks. */
+    ClusterView build(int taskCount, PlacementWriter writer, LoadTracker loads, LeaderTracker leaders, long nowMs) {
         Set<Member> named = new LinkedHashSet<>();
         Consumer<WorkerId> addNamed = id -> named.add(membership.expectMember(id, nowMs));
         List<TaskView> tasks = new ArrayList<>();
@@ -72,7 +72,7 @@ final class SnapshotBuilder {
                 .filter(member -> !member.isDead() || named.contains(member))
                 .map(member -> createView(member, tasks, live.size(), nowMs))
                 .toList();
-        return new Snapshot(workers, tasks, context.settings().standbyCount(), detectStartup(named, live, nowMs));
+        return new ClusterView(workers, tasks, context.settings().standbyCount(), detectStartup(named, live, nowMs));
     }
 
     private WorkerView createView(Member member, List<TaskView> tasks, int liveCount, long nowMs) {
