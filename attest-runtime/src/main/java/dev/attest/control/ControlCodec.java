@@ -2,6 +2,7 @@ package dev.attest.control;
 
 import dev.attest.control.ControlRecord.Beacon;
 import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlRecord.Endpoint;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Level;
@@ -51,6 +52,7 @@ public final class ControlCodec {
     private static final int LEVEL_HOLD = 7;
     private static final int MEMBER = 8;
     private static final int PROPOSAL = 9;
+    private static final int ENDPOINT = 10;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -88,6 +90,8 @@ public final class ControlCodec {
         } else if (record instanceof Member member) {
             key = "member/" + member.worker().directoryId() + "/"
                     + member.worker().processId();
+        } else if (record instanceof Endpoint endpoint) {
+            key = "endpoint/" + endpoint.worker().processId();
         } else if (record instanceof Proposal proposal) {
             key = "definition/" + proposal.epoch() + "/" + proposal.nonce();
         } else {
@@ -156,6 +160,14 @@ public final class ControlCodec {
         } else if (record instanceof Proposal proposal) {
             writer.writeLong(PROPOSAL).writeLong(proposal.epoch()).writeUuid(proposal.nonce());
             writeDefinition(writer, proposal.definition());
+        } else if (record instanceof Endpoint endpoint) {
+            writer.writeLong(ENDPOINT)
+                    .writeWorker(endpoint.worker())
+                    .writeString(endpoint.address().host())
+                    .writeLong(endpoint.address().port())
+                    .writeString(endpoint.address().fingerprint())
+                    .writeEnum(endpoint.status())
+                    .writeList(endpoint.unreachable(), writer::writeWorker);
         } else if (record instanceof Identity identity) {
             writer.writeLong(IDENTITY)
                     .writeString(identity.clusterId())
@@ -192,6 +204,7 @@ public final class ControlCodec {
         }
         return record instanceof RecordDecision
                         || record instanceof Level
+                        || record instanceof Endpoint
                         || (record instanceof Placement placement
                                 && !placement.target().isEmpty())
                 ? 2
@@ -258,6 +271,12 @@ public final class ControlCodec {
                         reader.readList(() -> readDefinition(reader)).stream()
                                 .findFirst()
                                 .orElse(null));
+            case ENDPOINT ->
+                new Endpoint(
+                        reader.readWorker(),
+                        new PeerEndpoint(reader.readString(), reader.readCount(), reader.readString()),
+                        reader.readEnum(Endpoint.Status.class),
+                        reader.readList(reader::readWorker));
             case PROPOSAL -> new Proposal(reader.readCount(), reader.readUuid(), readDefinition(reader));
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };

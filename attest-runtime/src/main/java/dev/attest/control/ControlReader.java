@@ -198,6 +198,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public Endpoints getEndpoints() {
+        return visible.getEndpoints();
+    }
+
+    @Override
     public void close() {
         closeCursor();
         reader.close();

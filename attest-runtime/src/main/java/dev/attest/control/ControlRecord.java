@@ -100,6 +100,24 @@ public sealed interface ControlRecord {
     /** Proposes the application's definition number {@code epoch}. The first proposal of each epoch counts. */
     record Proposal(int epoch, UUID nonce, Definition definition) implements ControlRecord {}
 
+    /**
+     * The peer port of one worker process. It needs feature level 2.
+     *
+     * @param unreachable the workers that the process watches and cannot connect to
+     */
+    record Endpoint(WorkerId worker, PeerEndpoint address, Status status, List<WorkerId> unreachable)
+            implements ControlRecord {
+        public enum Status {
+            LISTENING,
+
+            /** A watcher has seen the process end, and has written this record. */
+            ENDED,
+
+            /** The process has outlived such a record, so no watcher writes another. */
+            REFUTED
+        }
+    }
+
     /** A record of a later release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}
 

@@ -32,6 +32,7 @@ public final class ControlState implements ControlView {
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
+    private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
     private volatile List<Identity> identities = List.of();
     private volatile List<Logged<Beacon>> beacons = List.of();
@@ -53,7 +54,9 @@ public final class ControlState implements ControlView {
             Logged<ControlRecord> added = decodeRecord(key, record);
             Logged<ControlRecord> removed = added == null ? recordsByKey.remove(key) : recordsByKey.put(key, added);
             Logged<ControlRecord> affected = added == null ? removed : added;
-            if (affected != null) {
+            if (affected != null && affected.value() instanceof ControlRecord.Endpoint endpoint) {
+                endpoints.applyRecord(endpoint, added != null, record.offset());
+            } else if (affected != null) {
                 replaceRecord(affected, added != null, changedPartitions);
                 if (mayChangeAgreement(affected.value())) {
                     updateAgreement(record.offset());
@@ -193,6 +196,11 @@ public final class ControlState implements ControlView {
     @Override
     public Roster getRoster() {
         return roster;
+    }
+
+    @Override
+    public Endpoints getEndpoints() {
+        return endpoints;
     }
 
     void raiseFeatureLevel(FeatureLevel level) {

@@ -31,4 +31,8 @@ public interface ControlView {
     Agreement getAgreement();
 
     Roster getRoster();
+
+    default Endpoints getEndpoints() {
+        return new Endpoints();
+    }
 }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * Appends for a caller that compares the control view with what it should hold. No append is repeated: after a failure,
  * the caller compares again.
  */
-final class Reconciler {
+public final class Reconciler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
     private static final long MAX_BACKOFF_MS = 2_000;
 
@@ -23,14 +23,14 @@ final class Reconciler {
     private final List<CompletableFuture<Long>> appends = new ArrayList<>();
     private long readyAtMs = Long.MIN_VALUE;
 
-    Reconciler(ControlWriter writer, ControlView control, Scheduling scheduling) {
+    public Reconciler(ControlWriter writer, ControlView control, Scheduling scheduling) {
         this.writer = writer;
         this.control = control;
         this.scheduling = scheduling;
     }
 
     /** Returns whether each earlier append is visible in the view, or has failed and its backoff has passed. */
-    boolean pollReady() {
+    public boolean pollReady() {
         appends.removeIf(append ->
                 append.isDone() && !append.isCompletedExceptionally() && append.join() < control.getPosition());
         if (!appends.isEmpty() && appends.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
@@ -47,11 +47,11 @@ final class Reconciler {
         return appends.isEmpty() && scheduling.hasReached(readyAtMs);
     }
 
-    void append(ControlRecord record) {
+    public void append(ControlRecord record) {
         appends.add(scheduling.watch(writer.append(record)));
     }
 
-    void appendTombstone(ControlRecord record) {
+    public void appendTombstone(ControlRecord record) {
         appends.add(scheduling.watch(writer.appendTombstone(record)));
     }
 }

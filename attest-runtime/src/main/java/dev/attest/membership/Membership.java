@@ -35,6 +35,7 @@ public final class Membership {
     private long commonStallMs = Long.MIN_VALUE / 2;
     private long firstStartEndMs = Long.MIN_VALUE;
     private long changeCount;
+    private long endpointOffset = -1;
 
     /** No timeout that starts after an outage ends before this time. */
     private long reconnectDeadlineMs = Long.MIN_VALUE;
@@ -65,6 +66,7 @@ public final class Membership {
             member = new Member(id, context);
             restartTimeout(member, nowMs);
             members.put(id, member);
+            applyEndReport(member, nowMs);
             changeCount++;
             for (Member other : members.values()) {
                 detectRestart(member, other, nowMs);
@@ -78,7 +80,29 @@ public final class Membership {
         changeCount += member.markDead(reason, nowMs) ? 1 : 0;
     }
 
+    /** Declares the members dead whose end a watcher has reported. No heartbeat revives one until it refutes that. */
+    public void applyEndReports(long nowMs) {
+        long offset = context.control().getEndpoints().getChangeOffset();
+        if (endpointOffset != offset) {
+            endpointOffset = offset;
+            members.values().forEach(member -> applyEndReport(member, nowMs));
+        }
+    }
+
+    private void applyEndReport(Member member, long nowMs) {
+        if (isReportedEnded(member.getId())) {
+            markDead(member, "its peer port has closed", nowMs);
+        }
+    }
+
+    private boolean isReportedEnded(WorkerId id) {
+        return context.control().getEndpoints().isReportedEnded(id) && !id.equals(context.worker());
+    }
+
     public void onHeartbeat(Heartbeat heartbeat, long nowMs) {
+        if (heartbeat.state() != Heartbeat.State.EXITED && isReportedEnded(heartbeat.worker())) {
+            return;
+        }
         Member member = members.computeIfAbsent(heartbeat.worker(), id -> new Member(id, context));
         if (!member.accepts(heartbeat)) {
             return;

@@ -5,6 +5,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
@@ -28,7 +29,34 @@ public record MembershipContext(
         Supplier<LogDescription> description,
         Clock clock,
         RandomGenerator random,
-        Scheduling scheduling) {
+        Scheduling scheduling,
+        PeerNetwork peers) {
+    /** Describes a worker without a peer network. */
+    public MembershipContext(
+            OwnershipContext ownership,
+            WorkerSettings settings,
+            Topics topics,
+            int taskCount,
+            Log log,
+            Supplier<WorkerReport> report,
+            Supplier<LogDescription> description,
+            Clock clock,
+            RandomGenerator random,
+            Scheduling scheduling) {
+        this(
+                ownership,
+                settings,
+                topics,
+                taskCount,
+                log,
+                report,
+                description,
+                clock,
+                random,
+                scheduling,
+                PeerNetwork.DISABLED);
+    }
+
     public MembershipSettings timing() {
         return MembershipSettings.DEFAULT;
     }

@@ -31,6 +31,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
                 membership.onHeartbeat(heartbeat, nowMs);
                 loads.onHeartbeat(heartbeat);
             });
+            membership.applyEndReports(nowMs);
             if (hasBacklog) {
                 return 0;
             }

@@ -2,6 +2,7 @@ package dev.attest.task;
 
 import dev.attest.control.LogMonitor;
 import dev.attest.log.Log;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.program.Program;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Clock;
@@ -19,7 +20,9 @@ public record TaskContext(
         LogMonitor monitor,
         Clock clock,
         WorkerListener listener,
+        PeerNetwork peers,
         SharedQueries queries) {
+    /** Describes a worker without a peer network. */
     public TaskContext(
             WorkerSettings settings,
             Program program,
@@ -30,6 +33,20 @@ public record TaskContext(
             LogMonitor monitor,
             Clock clock,
             WorkerListener listener) {
+        this(settings, program, log, directory, diskSpace, ownership, monitor, clock, listener, PeerNetwork.DISABLED);
+    }
+
+    public TaskContext(
+            WorkerSettings settings,
+            Program program,
+            Log log,
+            StateDirectory directory,
+            DiskSpace diskSpace,
+            OwnershipContext ownership,
+            LogMonitor monitor,
+            Clock clock,
+            WorkerListener listener,
+            PeerNetwork peers) {
         this(
                 settings,
                 program,
@@ -40,6 +57,7 @@ public record TaskContext(
                 monitor,
                 clock,
                 listener,
+                peers,
                 new SharedQueries(log, program.getTopics(), monitor, clock));
     }
 }

@@ -12,6 +12,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.membership.MembershipContext;
 import dev.attest.membership.WorkerReport;
+import dev.attest.peer.PeerAgent;
 import dev.attest.placement.PlacementActor;
 import dev.attest.program.Program;
 import dev.attest.protocol.Fencer;
@@ -53,6 +54,7 @@ final class ControlLoop extends Loop {
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
     private @Nullable PlacementActor placement;
+    private @Nullable PeerAgent peerAgent;
     private @Nullable CompletableFuture<?> exitAnnouncement;
     private long deadlineMs = Long.MAX_VALUE;
     private long handoverProgressMs = Long.MAX_VALUE;
@@ -93,7 +95,8 @@ final class ControlLoop extends Loop {
                 ownership,
                 monitor,
                 environment.clock(),
-                environment.listener());
+                environment.listener(),
+                environment.peers());
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())
@@ -179,6 +182,9 @@ final class ControlLoop extends Loop {
             dispatcher.getSlots().forEach(slot -> slot.watchProgress(getNowMs()));
         }
         if (placement != null && exitAnnouncement == null) {
+            if (peerAgent != null && context.monitor().getFault() == null) {
+                peerAgent.poll(placement::listLiveWorkers);
+            }
             scheduleStep(placement.step());
             if (context.monitor().getFault() == null) {
                 upgrades.poll(placement::listLiveWorkers);
@@ -203,6 +209,10 @@ final class ControlLoop extends Loop {
                 context.settings().applicationId(),
                 taskCount,
                 dispatcher.getSlots().size());
+        boolean needsState =
+                dispatcher.getSlots().isEmpty() && control.getTask(0).placement() != null;
+        peerAgent = new PeerAgent(
+                context.peers(), getWorkerId(), control, context.ownership().writer(), this, needsState);
         return new PlacementActor(new MembershipContext(
                 context.ownership(),
                 context.settings(),
@@ -213,7 +223,8 @@ final class ControlLoop extends Loop {
                 monitor::getDescription,
                 context.clock(),
                 random,
-                this));
+                this,
+                context.peers()));
     }
 
     /** The timeout restarts while a copy that will replace one of this worker's advances. */

@@ -21,6 +21,7 @@ enum Fault {
     PARTIAL_PARTITION(8, true, (faults, machine) -> faults.network().blockRoutes(machine)),
     LOST_MESSAGES(2, true, (faults, machine) -> faults.network().loseMessages(machine)),
     SLOW_NETWORK(1, true, (faults, machine) -> faults.network().delayMessages(machine)),
+    PEER_FIREWALL(3, true, (faults, machine) -> faults.network().blockPeers(machine)),
     LEADER_OUTAGE(2, true, (faults, machine) -> faults.network().removeLeaders()),
     UNREPLICATED_ABORT(2, true, (faults, machine) -> faults.network().pauseTransactionLog(machine)),
     OPEN_CHANGELOG_TRANSACTION(1, false, (faults, machine) -> faults.network().holdChangelogTransaction()),

@@ -8,6 +8,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedPeerNetwork;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import dev.attest.worker.WorkerStatus;
@@ -46,6 +47,21 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
             FaultSchedule.applyToProcess(affected, process -> {
                 process.getConnection().setRoutesDown(isDown);
                 schedule.undoLater(() -> process.getConnection().setRoutesDown(route -> false));
+            });
+        }
+    }
+
+    /** Drops, resets or closes the peer connections of one worker or of all, or only delays their messages. */
+    void blockPeers(Machine machine) {
+        SimulatedPeerNetwork.Fault fault = getScheduler().drawElement(List.of(SimulatedPeerNetwork.Fault.values()));
+        for (Machine affected : getScheduler().drawChance(0.2) ? fleet.listEnabled() : List.of(machine)) {
+            FaultSchedule.applyToProcess(affected, process -> {
+                process.getPeers().setMaxLatencyMs(schedule.drawDurationMs());
+                process.getPeers().setFault(fault);
+                schedule.undoLater(() -> {
+                    process.getPeers().setMaxLatencyMs(environment.scenario().maxLatencyMs());
+                    process.getPeers().setFault(SimulatedPeerNetwork.Fault.NONE);
+                });
             });
         }
     }

@@ -12,6 +12,7 @@ import dev.attest.testkit.simulation.SimulatedConnection;
 import dev.attest.testkit.simulation.SimulatedCrash;
 import dev.attest.testkit.simulation.SimulatedFileSystem;
 import dev.attest.testkit.simulation.SimulatedLog;
+import dev.attest.testkit.simulation.SimulatedPeerNetwork;
 import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerEnvironment;
 import dev.attest.worker.WorkerStatus;
@@ -32,6 +33,7 @@ final class WorkerProcess {
     private final Runnable onExit;
     private final SimulatedFileSystem fileSystem;
     private final SimulatedLog log;
+    private final SimulatedPeerNetwork peers;
     private final SkewedClock clock;
     private final ProcessObserver observer;
     private final List<SimulatedThread> threads = new ArrayList<>();
@@ -57,6 +59,13 @@ final class WorkerProcess {
         log.getConnection().setMaxLatencyMs(environment.scenario().maxLatencyMs());
         log.setFailFastProbability(environment.scheduler().getRandom().nextDouble());
         log.setAppendListener(observer::onAppended);
+        peers = environment
+                .cluster()
+                .createPeerNetwork(event -> runStep(() -> {
+                    event.run();
+                    return SimulatedThread.IDLE;
+                }));
+        peers.setMaxLatencyMs(environment.scenario().maxLatencyMs());
         jobThread = addThread(environment.scenario().maxJobDelayMs(), this::runJob);
         addThread(
                         environment.scenario().maxThreadDelayMs(),
@@ -78,6 +87,10 @@ final class WorkerProcess {
 
     SimulatedConnection getConnection() {
         return log.getConnection();
+    }
+
+    SimulatedPeerNetwork getPeers() {
+        return peers;
     }
 
     SkewedClock getClock() {
@@ -110,9 +123,11 @@ final class WorkerProcess {
         List<SimulatedThread> paused = List.copyOf(threads);
         paused.forEach(SimulatedThread::pause);
         getConnection().setPaused(++pauseCount > 0);
+        peers.setPaused(true);
         return () -> {
             paused.forEach(SimulatedThread::resume);
             getConnection().setPaused(--pauseCount > 0);
+            peers.setPaused(pauseCount > 0);
         };
     }
 
@@ -136,6 +151,7 @@ final class WorkerProcess {
     /** Ends the process between two events. */
     void crash(boolean isPowerLoss) {
         if (isAlive) {
+            peers.kill(isPowerLoss);
             endProcess();
             if (worker != null
                     && worker.getStatus().report().copies().stream()
@@ -153,6 +169,7 @@ final class WorkerProcess {
     /** Returns the error that ends the process from inside one of its own steps. */
     SimulatedCrash createCrash(boolean isPowerLoss) {
         isPowerLost = isPowerLoss;
+        peers.kill(isPowerLoss);
         fileSystem.kill();
         getConnection().kill();
         return new SimulatedCrash();
@@ -160,6 +177,7 @@ final class WorkerProcess {
 
     private void endProcess() {
         isAlive = false;
+        peers.close();
         fileSystem.kill();
         getConnection().kill();
     }
@@ -215,7 +233,7 @@ final class WorkerProcess {
         Worker started = new Worker(
                 settings,
                 environment.workload().getProgram(),
-                new WorkerEnvironment(log, StoreObserver.observe(directory, observer), clock, random, observer));
+                new WorkerEnvironment(log, StoreObserver.observe(directory, observer), clock, random, observer, peers));
         worker = started;
         environment.recorder().note("worker started", name + " is " + started.getId());
         for (Loop loop : started.getActors()) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -38,6 +39,7 @@ public final class SimulatedCluster {
     private static final int BROKER_COUNT = 3;
 
     private final Scheduler scheduler;
+    private final List<SimulatedPeerNetwork> peerNetworks = new ArrayList<>();
     private final String clusterId;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
@@ -58,6 +60,11 @@ public final class SimulatedCluster {
     /** Returns the log as a new process sees it. */
     public SimulatedLog connect() {
         return new SimulatedLog(this);
+    }
+
+    /** Returns a new process's connections to the other clients of this cluster. {@code executor} runs its callbacks. */
+    public SimulatedPeerNetwork createPeerNetwork(Executor executor) {
+        return new SimulatedPeerNetwork(scheduler, peerNetworks, executor);
     }
 
     /** Creates the topics of an application with {@code taskCount} partitions, and its control and heartbeat topics. */

@@ -1,0 +1,115 @@
+package dev.attest.peer;
+
+import dev.attest.control.ControlRecord.Endpoint;
+import dev.attest.control.ControlView;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.PeerEndpoint;
+import dev.attest.control.Reconciler;
+import dev.attest.control.WorkerId;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.FeatureLevel;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a worker's {@link PeerNetwork} and keeps its endpoint record on the control topic. The control thread calls it. */
+public final class PeerAgent {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerAgent.class);
+
+    /** The first handshakes of a JVM need processor time that the first results after a start need more. */
+    private static final long START_DELAY_MS = 2_000;
+
+    /** The coordinator removes the record of a process that two consecutive checks find absent. */
+    private static final long CLEANUP_INTERVAL_MS = 10_000;
+
+    private final PeerNetwork network;
+    private final WorkerId worker;
+    private final ControlView control;
+    private final Scheduling scheduling;
+    private final Reconciler reconciler;
+    private final NeighborWatcher neighbors;
+    private final long startMs;
+    private @Nullable CompletableFuture<PeerEndpoint> address;
+    private Endpoint.Status status = Endpoint.Status.LISTENING;
+    private List<Endpoint> absentRecords = List.of();
+    private long nextCleanupMs = Long.MIN_VALUE;
+
+    /** {@code needsState} starts the network at once, for a worker that joins a running application without copies. */
+    public PeerAgent(
+            PeerNetwork network,
+            WorkerId worker,
+            ControlView control,
+            ControlWriter writer,
+            Scheduling scheduling,
+            boolean needsState) {
+        this.network = network;
+        this.worker = worker;
+        this.control = control;
+        this.scheduling = scheduling;
+        reconciler = new Reconciler(writer, control, scheduling);
+        neighbors = new NeighborWatcher(network, worker, control, writer, scheduling);
+        startMs = scheduling.getNowMs() + (needsState ? 0 : START_DELAY_MS);
+    }
+
+    /** {@code listLiveWorkers} returns null unless this worker is the coordinator. */
+    public void poll(Supplier<@Nullable Set<WorkerId>> listLiveWorkers) {
+        if (control.getFeatureLevel() == FeatureLevel.LEVEL_1 || !scheduling.hasReached(startMs)) {
+            return;
+        }
+        if (address == null) {
+            address = scheduling.watch(network.start(new Directory(control)));
+        }
+        if (address.isDone() && !address.isCompletedExceptionally()) {
+            publishEndpoint(address.join());
+        }
+        if (scheduling.getNowMs() >= nextCleanupMs) {
+            nextCleanupMs = scheduling.getNowMs() + CLEANUP_INTERVAL_MS;
+            removeAbsentRecords(listLiveWorkers.get());
+        }
+    }
+
+    private void publishEndpoint(PeerEndpoint own) {
+        Endpoint published = control.getEndpoints().findRecord(worker);
+        if (published != null) {
+            neighbors.poll();
+            if (published.status() == Endpoint.Status.ENDED && status == Endpoint.Status.LISTENING) {
+                LOGGER.warn(
+                        "Another worker took this one for dead, because something closed and refused its connections"
+                                + " to {}. From now on only heartbeats decide on this worker",
+                        own.formatAddress());
+                status = Endpoint.Status.REFUTED;
+            }
+        }
+        Endpoint expected = new Endpoint(worker, own, status, neighbors.listUnreachable());
+        if (reconciler.pollReady() && !expected.equals(published)) {
+            reconciler.append(expected);
+        }
+    }
+
+    private void removeAbsentRecords(@Nullable Set<WorkerId> liveWorkers) {
+        List<Endpoint> previous = absentRecords;
+        absentRecords = liveWorkers == null
+                ? List.of()
+                : control.getEndpoints().listRecords().stream()
+                        .filter(record -> !liveWorkers.contains(record.worker()))
+                        .toList();
+        absentRecords.stream().filter(previous::contains).forEach(reconciler::appendTombstone);
+    }
+
+    private record Directory(ControlView control) implements PeerDirectory {
+        @Override
+        public @Nullable PeerEndpoint findEndpoint(WorkerId worker) {
+            Endpoint record = control.getEndpoints().findRecord(worker);
+            return record == null ? null : record.address();
+        }
+
+        @Override
+        public @Nullable WorkerId findWorker(String fingerprint) {
+            return control.getEndpoints().findWorker(fingerprint);
+        }
+    }
+}
