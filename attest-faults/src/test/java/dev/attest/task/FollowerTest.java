@@ -3,54 +3,16 @@ package dev.attest.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.changelog.Changelog;
-import dev.attest.commit.Committer;
-import dev.attest.commit.Participant;
-import dev.attest.control.ControlReader;
-import dev.attest.control.ControlRecord;
-import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
-import dev.attest.control.RegistrationContext;
-import dev.attest.control.WorkerId;
-import dev.attest.faults.simulation.workload.PaymentsWorkload;
-import dev.attest.log.Log;
 import dev.attest.log.LogReader;
-import dev.attest.program.Program;
 import dev.attest.protocol.Barriers;
 import dev.attest.protocol.Follower;
 import dev.attest.protocol.PendingBarrier;
-import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitPoint;
-import dev.attest.store.CommitRecord;
-import dev.attest.store.CommittedRecord;
-import dev.attest.store.InputProgress;
-import dev.attest.store.StateDirectories;
-import dev.attest.store.StateDirectory;
-import dev.attest.store.StoreDefinition;
-import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskStore;
-import dev.attest.store.WriteBuffer;
-import dev.attest.testkit.simulation.Scheduler;
-import dev.attest.testkit.simulation.SimulatedCluster;
-import dev.attest.testkit.simulation.SimulatedDisk;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.UUID;
-import java.util.function.BooleanSupplier;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-class FollowerTest {
-    private static final StoreDefinition SET = new StoreDefinition("set", StoreDefinition.Kind.WINDOWED_SET, 60);
-    private static final long TIMEOUT_MS = 10_000;
-
-    private final Scheduler scheduler = new Scheduler(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
-    private final Program program = new PaymentsWorkload(scheduler).getProgram();
-    private final TopicPartition partition =
-            new TopicPartition(program.getTopics().getChangelog(), 0);
-    private final Log log = cluster.connect();
-    private final SingleCommitHost host = new SingleCommitHost();
-
+class FollowerTest extends LocalCopyTestBase {
     /** Otherwise the verdict finds an incomplete copy, and halts the task as if the log were damaged. */
     @Test
     void rebuildThatEndsAtALaterOwnersCommitPassesTheBarrierOnlyWhenComplete() {
@@ -103,143 +65,6 @@ class FollowerTest {
 
         assertThat(copy.getRebuildReason()).contains("older than the log start");
         assertThat(copy.open().getLastCommit()).isEqualTo(lastCommit);
-    }
-
-    private LogMonitor startMonitor() {
-        cluster.createTopics(program.getTopics(), 1, 1 << 20);
-        ControlReader control = new ControlReader(log, program.getTopics().getControl(), host);
-        LogMonitor monitor = new LogMonitor(
-                log,
-                program,
-                control,
-                host,
-                TIMEOUT_MS,
-                new RegistrationContext(
-                        new ControlRecord.Member(
-                                new WorkerId(new UUID(9, 1), new UUID(9, 2)),
-                                "",
-                                2,
-                                Definition.create(program.getTopics(), program.getStores())),
-                        UUID::randomUUID,
-                        taskCount -> null));
-        runUntil(() -> {
-            control.poll(unused -> {});
-            monitor.poll();
-            return monitor.isStarted();
-        });
-        return monitor;
-    }
-
-    private LocalCopy createCopy(LogMonitor monitor) {
-        WorkerSettings settings = new WorkerSettings("app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
-        StateDirectory directory = StateDirectories.open(
-                new SimulatedDisk(1).mount(),
-                Path.of("/state"),
-                StoreOptions.forTests(),
-                Runnable::run,
-                scheduler.getRandom());
-        return new LocalCopy(
-                0,
-                new TaskContext(
-                        settings,
-                        program,
-                        log,
-                        directory,
-                        new DiskSpace(directory, scheduler),
-                        null,
-                        monitor,
-                        scheduler,
-                        new WorkerListener() {}));
-    }
-
-    /** The entry stays in its window, so a rebuild starts at the first commit. */
-    private void appendCommit(TaskStore store) {
-        WriteBuffer buffer = store.openWriteBuffer(List.of(SET));
-        buffer.getWindowedSet(SET.name()).add(new byte[1], new byte[1], 0);
-        CommitRecord record = buffer.seal(new UUID(2, 2), 0, InputProgress.INITIAL);
-        long offset = cluster.append(
-                Participant.encodeRecord(record, partition, 1 << 10).get(0));
-        store.apply(new CommittedRecord(record, offset));
-    }
-
-    private void applyCommitsUpTo(Follower follower, int appliedCount) {
-        runUntil(() -> {
-            host.hasBudget = true;
-            follower.advance();
-            return follower.getAppliedCount() == appliedCount;
-        });
-    }
-
-    private void runUntil(BooleanSupplier step) {
-        for (long elapsedMs = 0; !step.getAsBoolean(); elapsedMs++) {
-            assertThat(elapsedMs).isLessThan(TIMEOUT_MS);
-            scheduler.runFor(1);
-        }
-    }
-
-    /** Its restore budget ends after each commit. */
-    private final class SingleCommitHost implements TaskHost {
-        boolean hasBudget;
-
-        @Override
-        public boolean hasRestoreBudget() {
-            return hasBudget;
-        }
-
-        @Override
-        public void chargeRestoreBudget(long byteCount) {
-            hasBudget = false;
-        }
-
-        @Override
-        public long getNowMs() {
-            return scheduler.getMonotonicMs();
-        }
-
-        @Override
-        public void scheduleStep(long delayMs) {}
-
-        @Override
-        public void wake() {}
-
-        @Override
-        public Committer getCommitter() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public WarmUp getWarmUp() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public LogReader getInputReader() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public LogReader getChangelogReader() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public UUID createId() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public int recordProcessing(int partition, long inputLag) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean mayProcess(int partition) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean isClosing() {
-            throw new UnsupportedOperationException();
-        }
+        assertThat(copy.open().getDurableCommit()).isEqualTo(lastCommit);
     }
 }

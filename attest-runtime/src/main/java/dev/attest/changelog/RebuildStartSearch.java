@@ -29,6 +29,11 @@ public final class RebuildStartSearch implements AutoCloseable {
         offsets = changelog.requestOffsets();
     }
 
+    /** Returns the offset that is read next, or -1. */
+    public long getPosition() {
+        return reader == null ? -1 : reader.getPosition();
+    }
+
     public long getMinimumEnd() {
         return minimumEnd;
     }
@@ -50,6 +55,11 @@ public final class RebuildStartSearch implements AutoCloseable {
     /** Returns the last commit, or null if the log has none, after {@link #pollLastCommit} has returned true. */
     public @Nullable CommitHeader getLastCommit() {
         return lastCommit == null ? null : lastCommit.getHeader();
+    }
+
+    /** Returns the log's offsets at the start of the search, after {@link #pollLastCommit} has returned true. */
+    public OffsetRange getOffsets() {
+        return offsets.getResult();
     }
 
     /** Returns the whole record of {@link #getLastCommit}. */

@@ -78,7 +78,14 @@ public final class Truncator {
     }
 
     /** Deletes what is due, after a new comparison of the topic IDs. Only a running task calls it. */
-    public void truncate(Log log, LogMonitor monitor) {
+    public void truncate(CommitHeader lastCommit, Log log, LogMonitor monitor) {
+        if (dueOffset > 0 && sampledOffset > firstNeededOffset.applyAsLong(lastCommit)) {
+            // An operator has moved the position back, so the samples can cover unread records.
+            samples.clear();
+            sampledOffset = 0;
+            dueOffset = 0;
+            checkTicket = -1;
+        }
         if (dueOffset == 0) {
             return;
         }

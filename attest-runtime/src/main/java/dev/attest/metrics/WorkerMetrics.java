@@ -47,6 +47,7 @@ public final class WorkerMetrics implements WorkerListener {
     private final Counter sessionEndCount;
     private final Counter wipeCount;
     private final Counter failureCount;
+    private final Counter truncationCount;
     private final Map<Integer, List<Meter>> taskMeters = new ConcurrentHashMap<>();
     private final Set<Integer> wipedPartitions = ConcurrentHashMap.newKeySet();
     private @Nullable Supplier<WorkerStatus> statusSource;
@@ -63,6 +64,7 @@ public final class WorkerMetrics implements WorkerListener {
         sessionEndCount = registry.counter("attest.sessions.ended");
         wipeCount = registry.counter("attest.wipes");
         failureCount = registry.counter("attest.record.failures");
+        truncationCount = registry.counter("attest.changelog.truncations");
         // An alert on an increase needs the series to exist before the first event.
         getVerdictCounter(Verdict.Kind.REBUILD, true);
         Arrays.stream(FailurePolicy.Outcome.values()).forEach(this::getRemovalCounter);
@@ -117,6 +119,11 @@ public final class WorkerMetrics implements WorkerListener {
     @Override
     public void onVerdict(int partition, Verdict verdict) {
         getVerdictCounter(verdict.kind(), wipedPartitions.remove(partition)).increment();
+    }
+
+    @Override
+    public void onChangelogTruncation(int partition) {
+        truncationCount.increment();
     }
 
     @Override

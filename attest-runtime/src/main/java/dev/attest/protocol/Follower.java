@@ -30,6 +30,8 @@ public final class Follower implements AutoCloseable {
     private @Nullable PendingBarrier barrier;
     private long retryAtMs = Long.MIN_VALUE;
     private long appliedCount;
+    private boolean isInsideSnapshot;
+    private long progressCount;
 
     /** The last commit that the search for the rebuild start found, until it is applied. */
     private @Nullable CommitRecord rebuildEnd;
@@ -39,6 +41,16 @@ public final class Follower implements AutoCloseable {
         this.changelog = changelog;
         this.host = host;
         chain = new ChainCheck(changelog.partition(), null);
+    }
+
+    /** Returns a number that grows unless the follower waits for Kafka. */
+    long getProgressCount() {
+        return progressCount;
+    }
+
+    /** Returns whether the last commit that was read belongs to an unfinished snapshot. */
+    boolean isInsideSnapshot() {
+        return isInsideSnapshot;
     }
 
     Replica getCopy() {
@@ -118,11 +130,14 @@ public final class Follower implements AutoCloseable {
     private void applyCommits(CommitReader source, TaskStore store) {
         while (host.hasRestoreBudget() && Backpressure.admitWrite(store, host)) {
             long previousBytes = source.getReadBytes();
+            long previousPosition = source.getPosition();
             CommittedRecord commit = source.poll();
             host.chargeRestoreBudget(source.getReadBytes() - previousBytes);
+            progressCount += source.getPosition() - previousPosition;
             if (commit == null) {
                 return;
             }
+            isInsideSnapshot = commit.record().isInsideSnapshot();
             if (!chain.accept(commit)) {
                 store.verifyLastCommit(commit.record());
             } else {
@@ -135,11 +150,13 @@ public final class Follower implements AutoCloseable {
                 }
             }
         }
+        progressCount++;
     }
 
     private void startReader() {
         if (offsetsAfterLoss != null) {
-            if (!offsetsAfterLoss.poll()) {
+            // If the log was truncated by mistake, the commits in memory are the last ones.
+            if (!offsetsAfterLoss.poll() || !copy.pollCheckpoint(host)) {
                 return;
             }
             explainLostPosition(offsetsAfterLoss.getResult());
@@ -180,7 +197,9 @@ public final class Follower implements AutoCloseable {
             search = new RebuildStartSearch(changelog, getBarrierOffset() + 1);
         }
         try {
+            long previousPosition = search.getPosition();
             long offset = search.poll();
+            progressCount += search.getPosition() == previousPosition ? 0 : 1;
             if (offset >= 0) {
                 rebuildEnd = search.getLastRecord();
                 close();

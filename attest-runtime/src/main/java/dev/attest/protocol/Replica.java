@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.TaskStore;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ public interface Replica {
     /** Returns the last commit of an open, undamaged store, or null. */
     @Nullable
     CommitPoint getLastCommit();
+
+    /** Returns whether every applied commit is durable, and asks for a checkpoint if not. */
+    boolean pollCheckpoint(Scheduling scheduling);
 
     /** Notes that the files must be wiped before the store is used. */
     void markDamaged(String reason);

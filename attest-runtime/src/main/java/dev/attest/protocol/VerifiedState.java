@@ -2,6 +2,7 @@ package dev.attest.protocol;
 
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.log.LogDescription;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.StoreDefinition;
@@ -18,26 +19,37 @@ import org.jspecify.annotations.Nullable;
 public final class VerifiedState {
     private final SessionClaim claim;
     private final TaskStore store;
+    private final long logStart;
+    private final LogDescription description;
     private @Nullable WriteBuffer buffer;
 
     /**
-     * Verifies a store that has applied every commit before {@code barrier}.
+     * Verifies a copy that has applied every commit before {@code barrier}.
      *
-     * @throws LogDamageException if the log does not hold all that the state needs
+     * @throws LogDamageException if the log does not hold all that the state needs, or an input is another topic
      */
     VerifiedState(
             PassedBarrier barrier,
-            TaskStore store,
+            Follower follower,
             List<StoreDefinition> definitions,
-            Changelog changelog,
-            long logStart) {
+            long logStart,
+            LogDescription description) {
+        store = follower.getCopy().open();
+        Changelog changelog = follower.getChangelog();
         CommitPoint last = store.getLastCommit();
-        changelog.checkLogStart(logStart, last == null ? null : last.header());
+        // An unfinished snapshot shows that the truncation was reported. This owner takes over the repair.
+        if (!follower.isInsideSnapshot()) {
+            changelog.checkLogStart(logStart, last == null ? null : last.header());
+        }
         if (last != null && !store.isComplete()) {
             throw new LogDamageException(changelog.partition() + " lacks commit "
                     + last.header().rebuildStart().sequence() + ", where a rebuild starts");
         }
-        this.store = store;
+        if (last != null) {
+            InputTopicIds.checkIds(last.header().progress(), description);
+        }
+        this.logStart = logStart;
+        this.description = description;
         claim = barrier.getClaim();
         buffer = store.openWriteBuffer(definitions);
     }
@@ -48,6 +60,16 @@ public final class VerifiedState {
 
     public TaskStore getStore() {
         return store;
+    }
+
+    /** Returns the first offset of the changelog at the verification. */
+    public long getLogStart() {
+        return logStart;
+    }
+
+    /** Returns the topics with whose IDs the input positions were compared. */
+    public LogDescription getDescription() {
+        return description;
     }
 
     /** Returns the buffer for the task's writes, once. */

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes a copy from its claim through {@link ExclusiveClaim} and {@link PassedBarrier} to {@link VerifiedState}. The copy
  * keeps reading the changelog during every step.
+ *
+ * <p>Kafka can lose a claim, a barrier or a reported log end. So the attempt fails, and a new claim follows, when neither
+ * a step nor the copy has advanced for the timeout.
  */
 public final class Verifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(Verifier.class);
@@ -32,14 +35,24 @@ public final class Verifier {
     private final Request<OffsetRange> offsets;
     private final long initialAppliedCount;
     private final long startMs;
+    private final long timeoutMs;
     private long fencedMs;
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
+    private long lastProgressMs;
+    private long observedProgressCount;
+    private String awaited = "";
     private boolean hasFailed;
 
     /** {@code initialAppliedCount} is the follower's count when the copy last was a standby, or 0. */
     public Verifier(
-            SessionClaim claim, Follower follower, long initialAppliedCount, LogMonitor monitor, UUID barrierNonce) {
+            SessionClaim claim,
+            Follower follower,
+            long initialAppliedCount,
+            LogMonitor monitor,
+            UUID barrierNonce,
+            long timeoutMs) {
+        this.timeoutMs = timeoutMs;
         this.claim = claim;
         this.follower = follower;
         this.initialAppliedCount = initialAppliedCount;
@@ -50,6 +63,7 @@ public final class Verifier {
         topicCheckTicket = monitor.requestCheck();
         offsets = changelog.requestOffsets();
         startMs = scheduling.getNowMs();
+        lastProgressMs = startMs;
     }
 
     public SessionClaim getClaim() {
@@ -83,13 +97,26 @@ public final class Verifier {
         }
         PassedBarrier passed = pollBarrier();
         boolean hasOffsets = offsets.poll();
-        // A late reply can show a later owner's truncation, which only that owner's commits explain.
-        if (passed == null
-                || !hasOffsets
-                || follower.getPosition() < offsets.getResult().end()
-                || !monitor.hasPassed(topicCheckTicket)) {
+        if (passed == null) {
+            waitFor(
+                    barrier == null
+                            ? claim.describeWait()
+                            : barrier.getOffset() < 0
+                                    ? "the append of its barrier"
+                                    : "its barrier at offset " + barrier.getOffset() + " of " + changelog.partition());
             return null;
         }
+        // A late reply can show a later owner's truncation, which only that owner's commits explain.
+        if (!hasOffsets || follower.getPosition() < offsets.getResult().end()) {
+            waitFor("the end of " + changelog.partition());
+            return null;
+        }
+        if (!monitor.hasPassed(topicCheckTicket)) {
+            waitFor("the check of the topic IDs");
+            return null;
+        }
+        awaited = "the verification of its rebuilt files";
+        lastProgressMs = scheduling.getNowMs();
         Replica copy = follower.getCopy();
         if (copy.getLastCommit() != null && !copy.open().prepareWriteBuffer()) {
             scheduling.scheduleStep(Backpressure.POLL_INTERVAL_MS);
@@ -101,7 +128,23 @@ public final class Verifier {
                 fencedMs - startMs,
                 scheduling.getNowMs() - startMs);
         return new VerifiedState(
-                passed, copy.open(), definitions, changelog, offsets.getResult().start());
+                passed, follower, definitions, offsets.getResult().start(), monitor.getDescription());
+    }
+
+    private void waitFor(String description) {
+        if (!description.equals(awaited) || follower.getProgressCount() != observedProgressCount) {
+            awaited = description;
+            observedProgressCount = follower.getProgressCount();
+            lastProgressMs = scheduling.getNowMs();
+        }
+        if (scheduling.hasReached(lastProgressMs + timeoutMs)) {
+            LOGGER.warn(
+                    "Task {}: claiming it again, after waiting {} ms for {}",
+                    changelog.partition().partition(),
+                    timeoutMs,
+                    awaited);
+            hasFailed = true;
+        }
     }
 
     private @Nullable PassedBarrier pollBarrier() {

@@ -175,7 +175,7 @@ public final class ChangelogSource implements AutoCloseable {
                 if (unreadable == UnreadableRecords.THROW) {
                     throw e;
                 }
-                offset = commits.getPosition();
+                offset = Math.max(offset + 1, commits.getPosition());
             }
         }
     }

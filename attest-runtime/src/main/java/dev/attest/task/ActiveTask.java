@@ -1,12 +1,14 @@
 package dev.attest.task;
 
 import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
 import dev.attest.protocol.Backpressure;
+import dev.attest.protocol.InputTopicIds;
 import dev.attest.protocol.SessionClaim;
 import dev.attest.protocol.VerifiedState;
 import dev.attest.runtime.Request;
@@ -14,11 +16,15 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
+import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +41,10 @@ final class ActiveTask implements Participant {
     private final Execution execution;
     private final FailedRecords failures;
     private final TopicPartition changelog;
+    private final ChangelogRepair repair;
+    private final MigrationReader migration;
     private final int maxPartBytes;
+    private final SortedMap<String, UUID> inputIds;
     private final TaskHost host;
     private final Agreement agreement;
     private final TaskContext context;
@@ -44,6 +53,7 @@ final class ActiveTask implements Participant {
     private boolean isAbandoned;
     private boolean isStoreUsable = true;
     private boolean isEnlisted;
+    private boolean isEnlistedForRepair;
     private boolean isInFlight;
     private boolean hasCaughtUp;
     private boolean isWaitingForThread;
@@ -65,7 +75,12 @@ final class ActiveTask implements Participant {
         this.state = state;
         store = state.getStore();
         buffer = AgreedStores.mapNames(state.takeBuffer(), agreement);
+
+        Changelog source = new Changelog(changelog, context.log(), host.getChangelogReader(), host);
+        repair = new ChangelogRepair(state, source, context, host);
+        migration = new MigrationReader(store, source, host);
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
+        inputIds = InputTopicIds.getIds(context.program().getTopics().inputs(), state.getDescription());
         CommitPoint last = store.getLastCommit();
         InputProgress progress = last == null
                 ? InputProgress.INITIAL
@@ -106,6 +121,12 @@ final class ActiveTask implements Participant {
     /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
+        if (repair.pollTruncation()) {
+            migration.close();
+            enlistForRepair();
+            return true;
+        }
+        migration.advance();
         if (!Backpressure.admitWrite(store, host)) {
             return false;
         }
@@ -131,6 +152,20 @@ final class ActiveTask implements Participant {
         return true;
     }
 
+    private void enlistForRepair() {
+        if (!isEnlisted && !isInFlight && !host.getCommitter().isFull() && repair.pollReady()) {
+            host.getCommitter().enlist(this, repair.getRecordBytes());
+            host.getCommitter().requestCommit();
+            isEnlisted = true;
+            isEnlistedForRepair = true;
+        }
+    }
+
+    /** Returns whether the changelog seems truncated and cannot be repaired. Only a new barrier can prove it. */
+    boolean needsVerification() {
+        return repair.isActive() && !repair.canWriteSnapshot();
+    }
+
     private boolean processSlice() {
         if (!failures.pollAttempt(host)) {
             return false;
@@ -151,6 +186,9 @@ final class ActiveTask implements Participant {
     /** Returns what the task waits for, or null. */
     @Nullable
     Stall findBlocker() {
+        if (repair.isActive()) {
+            return Blockers.SNAPSHOT;
+        }
         Stall input = execution.findInputStall(host.getNowMs());
         if (input != null && input.cause() == Stall.Cause.INPUT_UNREACHABLE) {
             return input;
@@ -230,15 +268,27 @@ final class ActiveTask implements Participant {
     public @Nullable Share seal() {
         isEnlisted = false;
         enlistedBytes = 0;
-        if (isAbandoned || claim.getSession().hasEnded() || !execution.hasStagedProgress()) {
+        boolean isForRepair = isEnlistedForRepair;
+        isEnlistedForRepair = false;
+        if (isAbandoned || claim.getSession().hasEnded() || !(isForRepair || execution.hasStagedProgress())) {
             return null;
         }
         try {
-            Execution.Staged staged = execution.drain();
-            CommitRecord record = buffer.seal(claim.getSession().getId(), claim.getClaimOffset(), staged.progress());
+            CommitRecord record = isForRepair && !execution.hasStagedProgress() ? repair.sealNextRecord() : null;
+            Collection<ProducerRecord<byte[], byte[]>> outputs = List.of();
+            if (record == null) {
+                store.setMinFormatVersion(FormatVersion.forFeatureLevel(
+                        context.ownership().control().getFeatureLevel().getNumber()));
+                Execution.Staged staged = execution.drain();
+                outputs = staged.outputs();
+                record = buffer.seal(
+                        claim.getSession().getId(),
+                        claim.getClaimOffset(),
+                        staged.progress().withTopicIds(inputIds));
+            }
             List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;
-            return new Share(staged.outputs(), record, parts);
+            return new Share(outputs, record, parts);
         } catch (StoreException e) {
             failStore(e);
             return null;
@@ -265,6 +315,7 @@ final class ActiveTask implements Participant {
         try {
             if (isStoreUsable) {
                 state.applyCommit(record);
+                repair.onApplied(record.record());
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());
@@ -285,6 +336,8 @@ final class ActiveTask implements Participant {
     /** Ends the permission to run. */
     void close() {
         isAbandoned = true;
+        repair.close();
+        migration.close();
         execution.close();
         if (isStoreUsable) {
             buffer.discardOpenLayer();

@@ -143,8 +143,12 @@ final class LocalCopy implements Replica {
 
     /** Deletes the log records that are due. Only a running task calls it. */
     void truncateLog() {
+        CommitPoint last = getLastCommit();
+        if (last == null) {
+            return;
+        }
         for (Truncator truncator : truncators) {
-            truncator.truncate(context.log(), context.monitor());
+            truncator.truncate(last.header(), context.log(), context.monitor());
         }
     }
 
@@ -166,8 +170,8 @@ final class LocalCopy implements Replica {
         diskBytes = bytes;
     }
 
-    /** Returns whether every applied commit is durable, and asks for a checkpoint if not. */
-    boolean pollCheckpoint(Scheduling scheduling) {
+    @Override
+    public boolean pollCheckpoint(Scheduling scheduling) {
         CommitPoint last = getLastCommit();
         if (store == null || last == null || last.equals(store.getDurableCommit())) {
             return true;

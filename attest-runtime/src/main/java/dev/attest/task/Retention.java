@@ -1,18 +1,16 @@
 package dev.attest.task;
 
 import dev.attest.changelog.Changelog;
-import dev.attest.changelog.LogDamageException;
-import dev.attest.changelog.RebuildStartSearch;
+import dev.attest.changelog.SupersessionCheck;
 import dev.attest.control.TaskControl;
 import dev.attest.log.LogException;
-import dev.attest.store.CommitHeader;
-import dev.attest.store.CommitPoint;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a copy that is not placed here. They stay open briefly, in case the task returns, and are deleted much
- * later, or when the disk runs low, once another worker has committed past them and the log can rebuild it.
+ * later, or when the disk runs low, once another worker has committed past them and the log can rebuild it. A copy
+ * that the log contradicts halts the task instead.
  */
 final class Retention implements AutoCloseable {
     private static final long OPEN_MS = 5_000;
@@ -26,7 +24,7 @@ final class Retention implements AutoCloseable {
     private final long retentionMs;
     private boolean isExamined;
     private long sinceMs;
-    private @Nullable RebuildStartSearch search;
+    private @Nullable SupersessionCheck check;
     private boolean isDeleted;
 
     /** Unless {@code isExamined}, reads the evidence once, for the worker's report. */
@@ -52,7 +50,7 @@ final class Retention implements AutoCloseable {
             copy.close();
         }
         boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
-        if (isHeldElsewhere && !isDeleted && !copy.isForeign() && (search != null || isDeletionDue(ageMs))) {
+        if (isHeldElsewhere && !isDeleted && !copy.isForeign() && (check != null || isDeletionDue(ageMs))) {
             deleteIfRebuildable(changelog, ageMs >= retentionMs, host);
         } else {
             close();
@@ -65,41 +63,34 @@ final class Retention implements AutoCloseable {
     }
 
     private void deleteIfRebuildable(Supplier<Changelog> changelog, boolean isExpired, TaskHost host) {
-        if (search == null) {
-            search = new RebuildStartSearch(changelog.get(), 0);
+        if (check == null) {
+            copy.open();
+            check = new SupersessionCheck(changelog.get(), copy.getLastCommit());
         }
+        SupersessionCheck.Result result;
         try {
-            if (!search.pollLastCommit()) {
-                return;
-            }
-            sinceMs = host.getNowMs();
-            if (isSuperseded(search.getLastCommit())) {
-                copy.wipe("the task has not been placed on this worker"
-                        + (isExpired
-                                ? " for " + retentionMs / 60_000 + " minutes"
-                                : " recently, and disk space is low"));
-                isDeleted = true;
-            }
-            copy.close();
-        } catch (LogDamageException | LogException e) {
-            sinceMs = host.getNowMs();
+            result = check.poll();
+        } catch (LogException e) {
+            result = SupersessionCheck.Result.NOT_SUPERSEDED;
+        }
+        if (result == SupersessionCheck.Result.PENDING) {
+            return;
         }
         close();
-    }
-
-    /** A live claim can be a dead worker's, so only a later commit shows that the task has gone on without this copy. */
-    private boolean isSuperseded(@Nullable CommitHeader lastCommit) {
-        copy.open();
-        CommitPoint own = copy.getLastCommit();
-        return own == null
-                || (lastCommit != null && lastCommit.sequence() > own.header().sequence());
+        sinceMs = host.getNowMs();
+        if (result == SupersessionCheck.Result.SUPERSEDED) {
+            copy.wipe("the task has not been placed on this worker"
+                    + (isExpired ? " for " + retentionMs / 60_000 + " minutes" : " recently, and disk space is low"));
+            isDeleted = true;
+        }
+        copy.close();
     }
 
     @Override
     public void close() {
-        if (search != null) {
-            search.close();
-            search = null;
+        if (check != null) {
+            check.close();
+            check = null;
         }
     }
 }

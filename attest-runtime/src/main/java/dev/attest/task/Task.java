@@ -248,7 +248,8 @@ public final class Task {
                         follower,
                         following instanceof Standby ? previousAppliedCount : 0,
                         context.monitor(),
-                        host.createId()));
+                        host.createId(),
+                        context.settings().progressTimeoutMs()));
             }
         }
         if (following instanceof Standby) {
@@ -289,7 +290,7 @@ public final class Task {
     }
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
-        if (task.getClaim().poll() == SessionClaim.Status.FAILED) {
+        if (task.getClaim().poll() == SessionClaim.Status.FAILED || task.needsVerification()) {
             return leavePhase(null, host);
         }
         // Moving tasks off a disk that is only slow would overload the next one.

@@ -10,6 +10,9 @@ public interface WorkerListener extends CommitListener {
     /** Called when an acquisition ends in a verdict, before the task processes its first record, or when a copy halts. */
     default void onVerdict(int partition, Verdict verdict) {}
 
+    /** Called when an owner finds that its changelog lacks records that a rebuild needs. */
+    default void onChangelogTruncation(int partition) {}
+
     /** Called when a copy discards its files to rebuild. */
     default void onWipe(int partition, String reason) {}
 

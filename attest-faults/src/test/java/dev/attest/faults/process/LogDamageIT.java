@@ -67,6 +67,27 @@ class LogDamageIT {
     }
 
     @Test
+    void idleOwnerReportsATruncatedChangelogAndWritesItsStateAgain() throws IOException {
+        try (PaymentsJob job = createJob("rewritten")) {
+            job.setProperty("log.check.interval.ms", 1_000);
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(EVENT_COUNT);
+            job.checkResults();
+
+            deleteRecords("rewritten-changelog", getOffset("rewritten-changelog", OffsetSpec.latest()));
+
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(
+                            () -> assertThat(worker.readLog()).contains("records were deleted", "wrote the state"));
+            worker.kill();
+            Files.move(job.getStateDirectory(0), directory.resolve("lost-disk"));
+            worker.start();
+            job.resendAndCheck();
+        }
+    }
+
+    @Test
     void reseedsARecreatedChangelog() {
         try (PaymentsJob job = createJob("recreated")) {
             ChildProcess worker = runAndStop(job);
@@ -114,7 +135,7 @@ class LogDamageIT {
             List<Long> expected = LongStream.range(end - 10, end).boxed().toList();
             Awaitility.await()
                     .atMost(Duration.ofMinutes(2))
-                    .untilAsserted(() -> assertThat(readInputOffsets(job.getOutputTopic(), resultsEnd))
+                    .untilAsserted(() -> assertThat(readInputOffsets(cluster, job.getOutputTopic(), resultsEnd))
                             .isEqualTo(expected));
         }
     }
@@ -232,7 +253,7 @@ class LogDamageIT {
     }
 
     /** Returns the input offsets that the committed results of partition 0 name, from {@code startOffset} to the end. */
-    private static List<Long> readInputOffsets(String outputTopic, long startOffset) {
+    static List<Long> readInputOffsets(LocalCluster cluster, String outputTopic, long startOffset) {
         TopicPartition partition = new TopicPartition(outputTopic, 0);
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", "read_committed");

@@ -31,7 +31,18 @@ abstract class LoadedFleetTestBase {
 
     void startWorkers(int workerCount, int standbyCount, int taskCount, long durationMs) {
         WorkerSettings settings = new WorkerSettings(
-                Workload.APPLICATION_ID, "", "", 1, standbyCount, 100, 1 << 20, 200, 1_000, 10_000, 3_600_000, 30_000);
+                Workload.APPLICATION_ID,
+                "",
+                "",
+                1,
+                standbyCount,
+                100,
+                getWriteBufferBytes(),
+                200,
+                1_000,
+                10_000,
+                3_600_000,
+                30_000);
         StoreOptions storeOptions = new StoreOptions(4 << 20, 20_000, 5_000, 64 << 20, 1, 0, 4, 512);
         Scenario scenario = new Scenario(
                 taskCount,
@@ -61,6 +72,7 @@ abstract class LoadedFleetTestBase {
                 wipes.add(wiping);
             }
         });
+        prepareEnvironment();
         fleet = Fleet.start(environment);
         addObservers();
         producer = new InputProducer(environment);
@@ -70,6 +82,13 @@ abstract class LoadedFleetTestBase {
 
     /** Called before the first event. */
     void addObservers() {}
+
+    long getWriteBufferBytes() {
+        return 1 << 20;
+    }
+
+    /** Called before the first worker starts. */
+    void prepareEnvironment() {}
 
     long countCopies(PhaseName phase) {
         return IntStream.range(0, TASK_COUNT)

@@ -1,0 +1,95 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.invariant.ExactlyOnce;
+import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
+import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The whole changelog of a task is deleted, and its state needs many transactions. */
+class ChangelogRepairTest extends LoadedFleetTestBase {
+    private final List<Event.Committed> commits = new ArrayList<>();
+    private History history;
+    private long logStart;
+
+    @Override
+    long getWriteBufferBytes() {
+        return 500;
+    }
+
+    @Override
+    void prepareEnvironment() {
+        history = new History(environment.workload(), 1);
+        environment.cluster().setListener(new LogObserver(environment, history));
+        recorder.addInvariant(new ExactlyOnce(history));
+        recorder.addInvariant(new VerifiedStateIsLastCommit(history));
+        recorder.addInvariant(new HaltsOnlyOnDamage());
+    }
+
+    @BeforeEach
+    void truncateChangelog() {
+        startWorkers(2, 1, 1, 60_000);
+        producer.stop();
+        runFor(60_000);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        logStart = changelog.getOffsets().end();
+        changelog.deleteBefore(logStart);
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.Committed committed) {
+                commits.add(committed);
+            }
+        });
+        assertThat(scheduler.runUntil(() -> commits.size() == 5, 60_000)).isTrue();
+        assertThat(getRebuildOffset()).isLessThan(logStart);
+    }
+
+    @Test
+    void standbyKeepsItsFilesAndTakesOverAnInterruptedSnapshot() {
+        Machine owner = fleet.listEnabled().stream()
+                .filter(machine -> machine.getProcess().getStatus().report().copies().stream()
+                        .anyMatch(copy -> copy.phase() == PhaseName.RUNNING))
+                .findFirst()
+                .orElseThrow();
+
+        owner.replaceDisk(StateDisk.createEmpty(1));
+
+        checkRebuild();
+    }
+
+    @Test
+    void snapshotThatIsTruncatedInTurnIsWrittenAgain() {
+        logStart = commits.get(3).commit().offset();
+
+        environment.getPartition(environment.getTopics().getChangelog(), 0).deleteBefore(logStart);
+
+        checkRebuild();
+    }
+
+    private long getRebuildOffset() {
+        return history.getLastCommit(0).header().rebuildStart().offset();
+    }
+
+    private void checkRebuild() {
+        runFor(60_000);
+        assertThat(getRebuildOffset()).isGreaterThanOrEqualTo(logStart);
+        assertThat(wipes).isEmpty();
+        producer.start(environment.scenario().maxInputGapMs());
+        runFor(5_000);
+        fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(2)));
+        runFor(5_000);
+        producer.stop();
+        runFor(120_000);
+        assertThat(history.getUnprocessedCount()).isZero();
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+}

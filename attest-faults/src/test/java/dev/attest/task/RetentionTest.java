@@ -1,0 +1,77 @@
+package dev.attest.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.Logged;
+import dev.attest.control.TaskControl;
+import dev.attest.control.WorkerId;
+import dev.attest.log.LogReader;
+import dev.attest.protocol.Follower;
+import dev.attest.store.CommitPoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A copy at commit 2 is no longer placed on its worker, and another worker holds the task. */
+class RetentionTest extends LocalCopyTestBase {
+    private final TaskContext context = createContext(startMonitor());
+    private final LocalCopy copy = new LocalCopy(0, context);
+    private final LocalCopy otherOwners = createCopy(context.monitor());
+    private final Changelog changelog =
+            new Changelog(partition, log, log.openReader(LogReader.Purpose.CHANGELOG), host);
+
+    @BeforeEach
+    void appendOwnCommits() {
+        appendCommit(copy.open());
+        appendCommit(copy.open());
+    }
+
+    @Test
+    void copyThatTheChangelogContinuesIsDeleted() {
+        continueAfterCommit(2);
+
+        runRetention();
+
+        assertThat(copy.open().getLastCommit()).isNull();
+    }
+
+    @Test
+    void copyIsKeptAndReportedIfAForkHasAHigherSequenceNumber() {
+        CommitPoint own = copy.getLastCommit();
+        cluster.getPartition(partition).loseTail(own.offset());
+        continueAfterCommit(1);
+
+        Throwable finding = catchThrowable(this::runRetention);
+
+        assertThat(copy.open().getLastCommit()).isEqualTo(own);
+        assertThat(finding).isInstanceOf(LogDamageException.class).hasMessageContaining("instead");
+    }
+
+    private void continueAfterCommit(int sequence) {
+        try (Follower follower = new Follower(otherOwners, changelog, host)) {
+            applyCommitsUpTo(follower, sequence);
+        }
+        for (int count = 0; count < 3; count++) {
+            appendCommit(otherOwners.open());
+        }
+    }
+
+    private void runRetention() {
+        UUID id = new UUID(1, 1);
+        TaskControl control = new TaskControl(
+                null, List.of(new Logged<>(new ControlRecord.Claim(0, id, id, new WorkerId(id, id), 0), 0)), null);
+        try (Retention retention = new Retention(copy, true, context)) {
+            scheduler.runFor(Duration.ofHours(1).toMillis());
+            for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs++) {
+                retention.advance(control, () -> changelog, host);
+                scheduler.runFor(1);
+            }
+        }
+    }
+}

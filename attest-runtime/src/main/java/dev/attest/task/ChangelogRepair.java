@@ -1,0 +1,154 @@
+package dev.attest.task;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.log.OffsetRange;
+import dev.attest.protocol.Backpressure;
+import dev.attest.protocol.SessionClaim;
+import dev.attest.protocol.VerifiedState;
+import dev.attest.runtime.Request;
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.Snapshot;
+import dev.attest.store.TaskStore;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches the start of a running task's changelog. If records that a rebuild needs were deleted, the copies hold the only
+ * state, and the owner writes a {@link Snapshot} of it before it processes more input.
+ */
+final class ChangelogRepair implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChangelogRepair.class);
+    private static final int MAX_RECORD_BYTES = 4 << 20;
+
+    private final TaskStore store;
+    private final SessionClaim claim;
+    private final Changelog source;
+    private final TopicPartition changelog;
+    private final TaskContext context;
+    private final TaskHost host;
+    private @Nullable Request<OffsetRange> offsets;
+    private @Nullable Snapshot snapshot;
+    private long logStart;
+    private long nextCheckMs;
+    private boolean isActive;
+
+    ChangelogRepair(VerifiedState state, Changelog source, TaskContext context, TaskHost host) {
+        store = state.getStore();
+        claim = state.getClaim();
+        logStart = state.getLogStart();
+        this.source = source;
+        changelog = source.partition();
+        this.context = context;
+        this.host = host;
+        scheduleCheck();
+    }
+
+    /** All tasks of a worker check at the same time, so that they share the requests. */
+    private void scheduleCheck() {
+        long intervalMs = context.settings().logCheckIntervalMs();
+        nextCheckMs = (Math.floorDiv(host.getNowMs(), intervalMs) + 1) * intervalMs;
+    }
+
+    /** Advances the checks, and returns whether the changelog cannot rebuild the task. */
+    boolean pollTruncation() {
+        if (offsets == null && host.getNowMs() >= nextCheckMs) {
+            offsets = source.requestOffsets();
+            scheduleCheck();
+        }
+        if (offsets != null && offsets.poll()) {
+            logStart = offsets.getResult().start();
+            offsets = null;
+        }
+        if (!isActive && logStart > 0 && logStart > getFirstNeededOffset()) {
+            isActive = true;
+            LOGGER.error(
+                    "Task {}: {} starts at offset {}, but a rebuild needs it from offset {}: records were deleted. {}",
+                    changelog.partition(),
+                    changelog,
+                    logStart,
+                    getFirstNeededOffset(),
+                    canWriteSnapshot()
+                            ? "Processing pauses while this worker writes the state again"
+                            : "The task is verified again");
+            context.listener().onChangelogTruncation(changelog.partition());
+        }
+        return isActive;
+    }
+
+    private long getFirstNeededOffset() {
+        CommitPoint last = store.getLastCommit();
+        return last == null ? 0 : last.header().rebuildStart().offset();
+    }
+
+    boolean isActive() {
+        return isActive;
+    }
+
+    /** Returns whether every worker can read a snapshot. */
+    boolean canWriteSnapshot() {
+        return context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2);
+    }
+
+    int getRecordBytes() {
+        return (int) Math.min(MAX_RECORD_BYTES, context.settings().writeBufferBytes());
+    }
+
+    /** Returns whether the next record can be sealed. A snapshot pauses checkpoints, so one precedes it. */
+    boolean pollReady() {
+        if (snapshot != null || Objects.equals(store.getLastCommit(), store.getDurableCommit())) {
+            return canWriteSnapshot();
+        }
+        store.requestCheckpoint();
+        store.runMaintenance(host.getNowMs());
+        host.scheduleStep(Backpressure.POLL_INTERVAL_MS);
+        return false;
+    }
+
+    /** Returns the snapshot's next record, or null if an ordinary commit must raise the format version first. */
+    @Nullable
+    CommitRecord sealNextRecord() {
+        if (snapshot == null) {
+            CommitPoint last = store.getLastCommit();
+            if (last == null || last.header().getVersion() == FormatVersion.V1) {
+                return null;
+            }
+            snapshot = store.openSnapshot(
+                    new CommitChain(
+                            last.header(),
+                            Math.max(logStart, last.offset() + 1),
+                            claim.getSession().getId(),
+                            claim.getClaimOffset()),
+                    getRecordBytes());
+        }
+        return Objects.requireNonNull(snapshot.sealNextRecord());
+    }
+
+    void onApplied(CommitRecord record) {
+        if (snapshot != null && !record.isInsideSnapshot()) {
+            close();
+            store.requestCheckpoint();
+            isActive = false;
+            nextCheckMs = Long.MIN_VALUE;
+            LOGGER.warn(
+                    "Task {}: wrote the state to {} again, from offset {}",
+                    changelog.partition(),
+                    changelog,
+                    getFirstNeededOffset());
+        }
+    }
+
+    @Override
+    public void close() {
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
+    }
+}
