@@ -24,6 +24,18 @@ Each step's own gain is what version 2 grows by without it:
 
 Without any packing of keys, version 2 has 54.3 B. Commits with more than 512 keys are not packed: at 2,000 events both versions have 30.0 B after LZ4.
 
+## CPU time
+
+The same workload at 20 events per commit, without Kafka, on a loaded machine; three pairs of runs, in ns per event. Version 2 includes the [state digests](state-digests.md) and the [checks of the heap](heap-damage.md). Version 1 includes its LZ4.
+
+| Step | The release of version 1 | Version 2 |
+| --- | --- | --- |
+| Generate and write events | 759, 777, 725 | 804, 768, 845 |
+| Seal, encode and apply | 477, 475, 482 | 567, 549, 538 |
+| Rebuild | 241, 234, 217 | 259, 255, 223 |
+
+So the store is slightly slower, which misses the aim; the saving from sending and fetching 30% fewer bytes was not measured. Decoding one digit at a time made the rebuild about 20% slower (239 to 250 against 189 to 213), so it now decodes 8 at once. At 2,000 events per commit, sealing took 366 to 538 against 302 to 435, and a rebuild 150 to 181 against 144 to 164.
+
 ## A dictionary that spans commits
 
 Simulated on the same keys with 1-byte and 2-byte codes, and not built:

@@ -21,6 +21,8 @@ public final class SharedKeys {
     /** A digit of a length that another digit follows. The length is their sum. */
     private static final int MAX_DIGIT = 15;
 
+    private static final long ONES = 0x0101_0101_0101_0101L;
+
     private byte[] array = Bytes.EMPTY;
     private int[] offsets = {0};
     private int keyCount;
@@ -72,9 +74,12 @@ public final class SharedKeys {
         boolean isHexadecimal = header % 2 == 1;
         int prefixLength = header / 2;
         int prefixStart = input.skip(prefixLength);
+        int lastWordOffset = Math.max(0, prefixLength - Long.BYTES);
+        long firstWord = loadWord(input.getArray(), prefixStart);
+        long lastWord = loadWord(input.getArray(), prefixStart + lastWordOffset);
         keyCount = count;
         offsets = new int[count + 1];
-        array = new byte[count * (prefixLength + 8)];
+        array = new byte[count * (prefixLength + Long.BYTES) + Long.BYTES];
         digitCount = 0;
         for (int index = 0; index < count; index++) {
             int suffixLength = isHexadecimal ? readDigitLength(input) : input.readVarInt();
@@ -85,10 +90,15 @@ public final class SharedKeys {
             int suffixStart = offsets[index] + prefixLength;
             int end = suffixStart + suffixLength;
             offsets[index + 1] = end;
-            if (end > array.length) {
-                array = Arrays.copyOf(array, 2 * end);
+            if (end + Long.BYTES > array.length) {
+                array = Arrays.copyOf(array, 2 * end + Long.BYTES);
             }
-            System.arraycopy(input.getArray(), prefixStart, array, offsets[index], prefixLength);
+            if (prefixLength <= 2 * Long.BYTES) {
+                Bytes.putLong(array, offsets[index], firstWord);
+                Bytes.putLong(array, offsets[index] + lastWordOffset, lastWord);
+            } else {
+                System.arraycopy(input.getArray(), prefixStart, array, offsets[index], prefixLength);
+            }
             if (isHexadecimal) {
                 readDigits(input, suffixStart, suffixLength);
             } else {
@@ -147,14 +157,31 @@ public final class SharedKeys {
         return length;
     }
 
+    /** Writes whole words, so up to 8 bytes after the digits change too. */
     private void readDigits(ByteReader input, int start, int length) {
-        int usedCount = digitCount % 2;
-        int position = input.skip((length + 1 - usedCount) / 2) - usedCount;
-        byte[] source = input.getArray();
-        for (int digit = usedCount; digit < usedCount + length; digit++) {
-            array[start + digit - usedCount] =
-                    DIGITS[(source[position + (digit >> 1)] >> (4 * (digit & 1))) & MAX_DIGIT];
+        int usedCount = digitCount & 1;
+        int position = input.skip((length + 1 - usedCount) >> 1) - usedCount;
+        Bytes.putLong(array, start, formatDigits(loadWord(input.getArray(), position) >>> (4 * usedCount)));
+        for (int index = Long.BYTES; index < length; index += Long.BYTES) {
+            Bytes.putLong(
+                    array,
+                    start + index,
+                    formatDigits(loadWord(input.getArray(), position + index / 2) >>> (4 * usedCount)));
         }
         digitCount += length;
+    }
+
+    /** Returns the characters of the 8 lowest digits of {@code bits}. */
+    private static long formatDigits(long bits) {
+        long digits = (bits & 0xFFFF) | ((bits & 0xFFFF_0000L) << 16);
+        digits = (digits | digits << 8) & 0x00FF_00FF_00FF_00FFL;
+        digits = (digits | digits << 4) & (MAX_DIGIT * ONES);
+        return digits + '0' * ONES + (((digits + 6 * ONES) >>> 4) & ONES) * ('a' - '0' - 10);
+    }
+
+    private static long loadWord(byte[] source, int position) {
+        return position + Long.BYTES <= source.length
+                ? Bytes.getLong(source, position)
+                : Bytes.getLong(Arrays.copyOfRange(source, position, position + Long.BYTES), 0);
     }
 }
