@@ -73,6 +73,19 @@ class ClusterChangeTest {
         assertThat(worker.countCopies(PhaseName.HALTED)).isEqualTo(PARTITION_COUNT);
     }
 
+    @Test
+    void addedOutputPartitionsMoveNoKeyAndHaltNothing() {
+        DriverWorker worker = startWorker(0);
+        IntStream.range(0, 20).forEach(index -> appendInput(1, "key" + index, 0));
+        assertThat(readResults(1)).hasSize(20);
+        cluster.addPartition(Fixtures.OUTPUT.name());
+        worker.kill();
+        startWorker(1);
+        IntStream.range(0, 20).forEach(index -> appendInput(1, "key" + index, 0));
+        scheduler.runFor(200_000);
+        assertThat(readResults(1)).hasSize(40).doesNotHaveDuplicates();
+    }
+
     private DriverWorker startWorker(int index) {
         ApplicationProgram program = new ApplicationProgram(
                 Application.builder()

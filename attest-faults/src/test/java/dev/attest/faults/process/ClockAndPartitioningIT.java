@@ -147,11 +147,27 @@ class ClockAndPartitioningIT {
                     partitioner.equals("learned") ? new String[0] : new String[] {"--partitioner=" + partitioner});
             sendPayments(job, "a", merchant -> producerPartitioner.applyAsInt(merchant, 4), Duration.ZERO);
             job.checkResults();
+            job.waitForRunningTasks(
+                    status -> status.countTasksWithoutPartitioner() == (partitioner.equals("any") ? 4 : 0));
             growTopic(job.getInputTopic(), 6);
             sendPayments(job, "a", merchant -> producerPartitioner.applyAsInt(merchant, 6), Duration.ZERO);
             waitForHalts(job, "6 partitions");
             assertThat(countAccepted(job)).isEqualTo(MERCHANT_COUNT);
             assertThat(readResults(job)).noneMatch(result -> new String(result.value(), UTF_8).contains("rejected"));
+        }
+    }
+
+    @Test
+    void addedOutputPartitionsMoveNoResult() {
+        try (PaymentsJob job = createJob("output", 4)) {
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(2_000);
+            job.checkResults();
+            growTopic(job.getOutputTopic(), 6);
+            worker.restart();
+            job.restartChecker();
+            job.resendAndCheck();
+            job.requireNoWipe();
         }
     }
 
