@@ -98,7 +98,10 @@ abstract class LocalCopyTestBase {
 
     /** The entry stays in its window, so a rebuild starts at the first commit. */
     void appendCommit(TaskStore store) {
-        WriteBuffer buffer = store.openWriteBuffer(List.of(SET));
+        appendCommit(store, store.openWriteBuffer(List.of(SET)));
+    }
+
+    void appendCommit(TaskStore store, WriteBuffer buffer) {
         buffer.getWindowedSet(SET.name()).add(new byte[1], new byte[] {nextMember++}, 0);
         CommitRecord record = buffer.seal(new UUID(2, 2), 0, InputProgress.INITIAL);
         long offset = cluster.append(
