@@ -118,6 +118,7 @@ class PartitioningTest {
     void importedIdsCount() {
         sendImport(listMerchants(Partitioner.MURMUR2, 20));
         driver.processInput();
+        driver.crashAndRebuild();
         sendPayment(STRAY, "EUR");
         assertThatThrownBy(driver::processInput).hasMessageContainingAll("misrouted", "murmur2");
     }

@@ -10,6 +10,7 @@ import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +43,16 @@ class ExpiryTest {
         sendKey(driver, "a", startMs);
         driver.send(TIMED, "", "", NOW_MS);
         driver.processInput();
+        driver.crashAndRebuild();
         assertThat(sendKey(driver, "a", startMs + 1_000)).isEqualTo("seen,seen");
+        assertThat(driver.<Boolean>readCommitted(0, state -> state.containsMember(SET, "a", "")))
+                .isTrue();
+        sendKey(driver, "b", startMs + 2 * WINDOW_MS);
+        assertThat(driver.<Boolean>readCommitted(0, state -> state.containsMember(SET, "a", "")))
+                .isFalse();
+        assertThat(Fixtures.readEntries(driver, CACHE))
+                .extracting(Map.Entry::getKey)
+                .containsExactly("b");
     }
 
     @ParameterizedTest
@@ -53,7 +63,7 @@ class ExpiryTest {
         sendKey(driver, "earlier", timestampMs);
         driver.setWallClock(Instant.ofEpochMilli(NOW_MS));
         assertThat(sendKey(driver, "a", timestampMs)).isEqualTo("new,new");
-
+        driver.crashAndRebuild();
         assertThat(sendKey(driver, "a", NOW_MS + WINDOW_MS - 1)).isEqualTo("seen,seen");
         assertThat(sendKey(driver, "a", NOW_MS + WINDOW_MS + 1_000)).isEqualTo("new,new");
     }
