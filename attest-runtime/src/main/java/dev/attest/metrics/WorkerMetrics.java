@@ -82,6 +82,10 @@ public final class WorkerMetrics implements WorkerListener {
                     .tag("phase", phase.name())
                     .register(registry);
         }
+        Gauge.builder(
+                        "attest.tasks.without.standby",
+                        () -> Math.max(0, source.get().tasksWithoutStandbyCount()))
+                .register(registry);
         Gauge.builder("attest.disk", () -> sumCopies(CopyReport::diskBytes))
                 .baseUnit("bytes")
                 .register(registry);

@@ -164,7 +164,8 @@ public final class DamagedLog implements AutoCloseable {
                 .filter(partition -> !halted.contains(partition))
                 .findFirst()
                 .ifPresent(partition -> {
-                    throw new IllegalArgumentException("task " + partition + " has no published halt");
+                    throw new IllegalArgumentException("task " + partition
+                            + " has no published halt. For a failed record, use retry, skip or dead-letter");
                 });
         return requested.isEmpty() ? halted : requested;
     }

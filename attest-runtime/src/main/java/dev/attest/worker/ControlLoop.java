@@ -53,7 +53,7 @@ final class ControlLoop extends Loop {
     private volatile boolean isLeaving;
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
-    private @Nullable PlacementActor placement;
+    private volatile @Nullable PlacementActor placement;
     private @Nullable PeerAgent peerAgent;
     private @Nullable CompletableFuture<?> exitAnnouncement;
     private long deadlineMs = Long.MAX_VALUE;
@@ -122,13 +122,15 @@ final class ControlLoop extends Loop {
     }
 
     WorkerStatus getStatus() {
+        PlacementActor current = placement;
         return new WorkerStatus(
                 getWorkerId(),
                 hasJoined,
                 context.monitor().getFault(),
                 context.clock().getMonotonicMs()
                         - taskLoops.stream().mapToLong(Loop::getNowMs).reduce(getNowMs(), Math::min),
-                createReport());
+                createReport(),
+                current == null ? -1 : current.getUnprotectedTaskCount());
     }
 
     private WorkerReport createReport() {

@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param hasJoined whether it has passed its start-up checks and sends heartbeats
  * @param fault the failed check on Kafka that stops all its tasks, or null
  * @param unresponsiveMs the longest time since one of its threads began or ended a step
+ * @param tasksWithoutStandbyCount the application's tasks that lack a caught-up standby, or -1 unless it is the coordinator
  */
 public record WorkerStatus(
-        WorkerId id, boolean hasJoined, @Nullable String fault, long unresponsiveMs, WorkerReport report) {}
+        WorkerId id,
+        boolean hasJoined,
+        @Nullable String fault,
+        long unresponsiveMs,
+        WorkerReport report,
+        int tasksWithoutStandbyCount) {}

@@ -57,6 +57,7 @@ class WorkerMonitoringTest {
                         .gauge()
                         .value())
                 .isEqualTo(42);
+        assertThat(registry.get("attest.tasks.without.standby").gauge().value()).isEqualTo(7);
         assertThat(registry.get("attest.tasks").tag("phase", "RUNNING").gauge().value())
                 .isEqualTo(1);
         metrics.onTransition(3, PhaseName.RUNNING, PhaseName.CLOSED);
@@ -70,6 +71,7 @@ class WorkerMonitoringTest {
                 true,
                 null,
                 unresponsiveMs,
-                new WorkerReport(stalledMs, false, List.of(copy)));
+                new WorkerReport(stalledMs, false, List.of(copy)),
+                7);
     }
 }
