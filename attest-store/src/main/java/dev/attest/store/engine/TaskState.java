@@ -181,7 +181,7 @@ final class TaskState implements StateReader, AutoCloseable {
         if (record.getSnapshotIndex() != EncodedCommitRecord.NO_SNAPSHOT && !record.isContinued()) {
             for (Store store : stores.values()) {
                 if (store.table() instanceof KeyValueTable table) {
-                    table.endSweepWithSnapshot(header.rebuildStart());
+                    table.endSweepWithSnapshot(header.rebuildStart(), header.sequence());
                 }
             }
         }

@@ -285,7 +285,11 @@ public final class KeyValueTable implements Table {
     }
 
     /** Counts the snapshot that began at {@code start} as a complete sweep. */
-    public void endSweepWithSnapshot(RebuildStart start) {
+    public void endSweepWithSnapshot(RebuildStart start, long endSequence) {
+        if (baseSequence > endSequence) {
+            // The rebuild has skipped the snapshot for a later sweep.
+            return;
+        }
         baseSequence = Math.min(baseSequence, start.sequence());
         state = new SweepState(state.content.copy(), start);
         if (layers != null) {
