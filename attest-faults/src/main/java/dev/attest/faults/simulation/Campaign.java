@@ -28,6 +28,9 @@ public final class Campaign implements Callable<Integer> {
     @Option(names = "--first-seed", description = "The first seed of a campaign (default: ${DEFAULT-VALUE}).")
     private long firstSeed = 1;
 
+    @Option(names = "--damage", description = "End every run with this damage to the log: ${COMPLETION-CANDIDATES}.")
+    private @Nullable LogDamage damage;
+
     @Option(names = "--seeds", description = "Stop after this many seeds.")
     private long seedCount = Long.MAX_VALUE;
 
@@ -63,7 +66,7 @@ public final class Campaign implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", seed == null ? "off" : "info");
         if (seed != null) {
-            new Simulation(seed, System.out::println).run();
+            new Simulation(seed, damage, System.out::println).run();
             return 0;
         }
         long startNs = System.nanoTime();
@@ -104,7 +107,7 @@ public final class Campaign implements Callable<Integer> {
 
     private void runSeed(long currentSeed, Result result) {
         try {
-            Coverage coverage = new Simulation(currentSeed, null).run();
+            Coverage coverage = new Simulation(currentSeed, damage, null).run();
             synchronized (this) {
                 result.coverage().addAll(coverage);
             }

@@ -5,6 +5,7 @@ import dev.attest.log.Topics;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 
 /** What all parts of one simulation share. */
@@ -16,6 +17,13 @@ record Environment(
 
     SimulatedPartition getPartition(String topic, int partition) {
         return cluster.getPartition(new TopicPartition(topic, partition));
+    }
+
+    /** Returns the inputs that the application does not create itself. */
+    List<String> listExternalInputs() {
+        return getTopics().inputs().stream()
+                .filter(topic -> !getTopics().managed().contains(topic))
+                .toList();
     }
 
     long drawSeed() {

@@ -1,12 +1,14 @@
 package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.History;
+import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +30,17 @@ enum LogDamage {
     LOST_INPUT_TAIL,
     TRIMMED_INPUT,
     RECREATED_INPUT,
-    ADDED_INPUT_PARTITION;
+    ADDED_INPUT_PARTITION,
+    /** The changelog's tail is lost together with the results of its commits. */
+    LOST_COMMITS_AND_RESULTS,
+    FOREIGN_CHANGELOG_RECORD,
+    RECREATED_CHANGELOG_AND_INPUT,
+    /** Another cluster has the control records and the committed input, at lower offsets, and an empty changelog. */
+    MIRRORED_CLUSTER,
+    /** As {@link #TRIMMED_CHANGELOG}, while the owner runs. It needs no operator unless further faults interrupt the repair. */
+    CHANGELOG_TRIMMED_UNDER_OWNER;
+
+    static final String FOREIGN_TEXT = "text from another producer";
 
     /** Returns whether running workers must notice the damage too, and not only those that start after it. */
     boolean isDetectedWhileRunning() {
@@ -38,11 +50,6 @@ enum LogDamage {
         };
     }
 
-    /** Returns whether the input may continue. Otherwise its offsets would repeat, which the model cannot follow. */
-    boolean permitsFurtherInput() {
-        return this != LOST_INPUT_TAIL && this != RECREATED_INPUT;
-    }
-
     /** Damages the log and returns the tasks that must halt. */
     List<Integer> apply(Environment environment, History history) {
         Scheduler scheduler = environment.scheduler();
@@ -50,8 +57,7 @@ enum LogDamage {
         Topics topics = environment.getTopics();
         int partition = environment.drawPartition();
         CommitPoint last = Objects.requireNonNull(history.getLastCommit(partition));
-        String inputTopic = topics.inputs().stream()
-                .filter(topic -> !topics.managed().contains(topic))
+        String inputTopic = environment.listExternalInputs().stream()
                 .max(Comparator.comparingLong(topic ->
                         environment.getPartition(topic, partition).getOffsets().end()))
                 .orElseThrow();
@@ -64,40 +70,123 @@ enum LogDamage {
                 appendSibling(environment, history, partition, last);
             }
             case FORKED_CHANGELOG -> appendSibling(environment, history, partition, last);
-            case TRIMMED_CHANGELOG ->
+            case TRIMMED_CHANGELOG, CHANGELOG_TRIMMED_UNDER_OWNER ->
                 changelog.deleteBefore(scheduler
                                 .getRandom()
                                 .nextLong(
                                         last.header().rebuildStart().offset(),
                                         changelog.getOffsets().end())
                         + 1);
-            case LOST_INPUT_TAIL -> input.loseTail(input.getOffsets().end() - 1);
+            case LOST_COMMITS_AND_RESULTS -> loseCommitsAndResults(environment, history, partition, last);
+            case FOREIGN_CHANGELOG_RECORD ->
+                environment
+                        .cluster()
+                        .append(new ProducerRecord<>(
+                                topics.getChangelog(), partition, null, FOREIGN_TEXT.getBytes(StandardCharsets.UTF_8)));
+            case LOST_INPUT_TAIL ->
+                input.loseTail(input.getOffsets().end()
+                        - 1
+                        - scheduler.drawLogUniform(input.getOffsets().end() - 1));
+            case RECREATED_CHANGELOG_AND_INPUT -> {
+                recreateChangelog(environment);
+                recreateInput(environment, history, inputTopic);
+            }
+            case MIRRORED_CLUSTER -> mirrorCluster(environment, history);
             case TRIMMED_INPUT -> {
                 environment.cluster().append(new ProducerRecord<>(inputTopic, partition, null, null));
                 input.deleteBefore(input.getOffsets().end());
             }
-            case RECREATED_CHANGELOG ->
-                environment
-                        .cluster()
-                        .createTopic(topics.getChangelog(), scenario.taskCount(), scenario.maxRecordBytes());
+            case RECREATED_CHANGELOG -> recreateChangelog(environment);
             case RECREATED_CONTROL_TOPIC ->
                 environment.cluster().createTopic(topics.getControl().topic(), 1, 1 << 20);
-            case RECREATED_INPUT -> recreateInput(environment, inputTopic);
+            case RECREATED_INPUT -> recreateInput(environment, history, inputTopic);
             case ADDED_INPUT_PARTITION -> environment.cluster().addPartition(inputTopic);
         }
+        history.retainInput(
+                inputTopic,
+                partition,
+                environment.getPartition(inputTopic, partition).getOffsets());
         return switch (this) {
             case LOST_CHANGELOG_TAIL,
+                    LOST_COMMITS_AND_RESULTS,
+                    FOREIGN_CHANGELOG_RECORD,
                     REPLACED_LAST_COMMIT,
                     FORKED_CHANGELOG,
                     TRIMMED_CHANGELOG,
                     LOST_INPUT_TAIL,
+                    CHANGELOG_TRIMMED_UNDER_OWNER,
                     TRIMMED_INPUT -> List.of(partition);
             default -> IntStream.range(0, scenario.taskCount()).boxed().toList();
         };
     }
 
+    private static void recreateChangelog(Environment environment) {
+        environment
+                .cluster()
+                .createTopic(
+                        environment.getTopics().getChangelog(),
+                        environment.scenario().taskCount(),
+                        environment.scenario().maxRecordBytes());
+    }
+
+    /** Results that other tasks have read stay, and so do those without which the log could not rebuild the task. */
+    private static void loseCommitsAndResults(
+            Environment environment, History history, int partition, CommitPoint last) {
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), partition);
+        long keptCount = last.header().sequence()
+                - 1
+                - environment.scheduler().drawLogUniform(last.header().sequence() - 1);
+        CommitPoint kept = history.getCommit(partition, keptCount);
+        changelog.loseTail(
+                Objects.requireNonNull(history.getNextCommit(partition, kept)).offset());
+        if (environment.getTopics().outputs().stream()
+                        .noneMatch(environment.getTopics().inputs()::contains)
+                && kept != null
+                && kept.header().rebuildStart().offset()
+                        >= changelog.getOffsets().start()
+                && environment.getTopics().managed().stream()
+                        .allMatch(topic -> environment
+                                        .getPartition(topic, partition)
+                                        .getOffsets()
+                                        .start()
+                                == 0)) {
+            history.loseCommits(partition, (int) keptCount);
+        }
+    }
+
+    /** Requires that all input has been processed. */
+    private static void mirrorCluster(Environment environment, History history) {
+        environment.cluster().setClusterId("mirror");
+        recreateChangelog(environment);
+        int taskCount = environment.scenario().taskCount();
+        for (String topic : environment.listExternalInputs()) {
+            var partitions = IntStream.range(0, taskCount)
+                    .mapToObj(partition ->
+                            environment.getPartition(topic, partition).readCommitted(0))
+                    .toList();
+            environment.cluster().createTopic(topic, taskCount, 1 << 20);
+            for (int partition = 0; partition < taskCount; partition++) {
+                history.retainInput(topic, partition, new OffsetRange(0, 0));
+                for (var record : partitions.get(partition)) {
+                    environment
+                            .cluster()
+                            .append(new ProducerRecord<>(
+                                    topic,
+                                    partition,
+                                    Math.max(0, record.timestamp()),
+                                    record.key(),
+                                    record.value(),
+                                    record.headers()));
+                }
+                history.markProcessed(
+                        topic, partition, partitions.get(partition).size());
+            }
+        }
+    }
+
     /** Refills each partition with aborted records, so that the old positions are in range and only the ID differs. */
-    private static void recreateInput(Environment environment, String topic) {
+    private static void recreateInput(Environment environment, History history, String topic) {
         List<Long> endOffsets = IntStream.range(0, environment.scenario().taskCount())
                 .mapToObj(partition ->
                         environment.getPartition(topic, partition).getOffsets().end())
@@ -107,6 +196,7 @@ enum LogDamage {
                 .createTopic(topic, endOffsets.size(), environment.scenario().maxRecordBytes());
         SimulatedTransaction transaction = environment.cluster().beginTransaction();
         for (int partition = 0; partition < endOffsets.size(); partition++) {
+            history.retainInput(topic, partition, new OffsetRange(0, 0));
             for (long offset = 0; offset < endOffsets.get(partition); offset++) {
                 transaction.append(new ProducerRecord<>(topic, partition, null, null));
             }

@@ -13,6 +13,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ final class LogObserver implements SimulatedCluster.Listener {
         Topics topics = environment.getTopics();
         try {
             if (sessionId != null) {
-                recordTransaction(records);
+                recordTransaction(sessionId, records);
                 hasTransaction = true;
             }
             for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -65,6 +66,7 @@ final class LogObserver implements SimulatedCluster.Listener {
                 && !topics.inputs().contains(record.topic())
                 && !topics.outputs().contains(record.topic())
                 && record.value().length > 0
+                && !Arrays.equals(record.value(), LogDamage.FOREIGN_TEXT.getBytes(StandardCharsets.UTF_8))
                 && record.value()[0] > featureLevel.getNumber()) {
             environment
                     .recorder()
@@ -88,14 +90,16 @@ final class LogObserver implements SimulatedCluster.Listener {
                                     : "feature level raised before any commit",
                             "");
         }
+        if (value instanceof ControlRecord.Claim claim) {
+            history.addSession(claim.sessionId());
+        }
         if (!(value instanceof ControlRecord.Beacon)) {
             String key = new String(record.key(), StandardCharsets.UTF_8);
             environment.recorder().record(new Event.ControlAppended(record.offset(), key, value));
         }
     }
 
-    private void recordTransaction(List<ConsumerRecord<byte[], byte[]>> records) {
-
+    private void recordTransaction(UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {
         SortedMap<Integer, CommitPoint> commits = new TreeMap<>();
         Map<Integer, List<ConsumerRecord<byte[], byte[]>>> outputs = new HashMap<>();
         for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -105,6 +109,10 @@ final class LogObserver implements SimulatedCluster.Listener {
                         .addPart(record.offset(), record.value());
                 if (decoded != null) {
                     CommitPoint commit = new CommitPoint(decoded.record().getHeader(), decoded.offset());
+                    if (history.isOperatorSession(sessionId)) {
+                        history.addOperatorCommit(record.partition(), commit);
+                        continue;
+                    }
                     Invariant.require(
                             commits.put(record.partition(), commit) == null,
                             () -> "a transaction has two commit records of task " + record.partition());

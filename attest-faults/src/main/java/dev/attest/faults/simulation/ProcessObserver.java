@@ -17,6 +17,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Turns what one worker process reports and appends into events. */
 final class ProcessObserver implements WorkerListener {
+    static final String TRUNCATION_NOTE = "changelog truncation reported";
+
     private final String workerName;
     private final StateDisk disk;
     private final Environment environment;
@@ -107,6 +109,11 @@ final class ProcessObserver implements WorkerListener {
             TaskStore store = Objects.requireNonNull(stores.get(partition));
             record(new Event.Verified(getCopy(partition), claimOffsets.getOrDefault(partition, -1L), store));
         }
+    }
+
+    @Override
+    public void onChangelogTruncation(int partition) {
+        environment.recorder().note(TRUNCATION_NOTE, getCopy(partition).toString());
     }
 
     @Override

@@ -42,8 +42,11 @@ record Scenario(
     static final int MAX_WORKER_COUNT = 6;
 
     static Scenario draw(Scheduler scheduler) {
+        return draw(scheduler, scheduler.drawChance(0.15) ? scheduler.drawElement(List.of(LogDamage.values())) : null);
+    }
+
+    static Scenario draw(Scheduler scheduler, @Nullable LogDamage logDamage) {
         SplittableRandom random = scheduler.getRandom();
-        LogDamage logDamage = scheduler.drawChance(0.15) ? scheduler.drawElement(List.of(LogDamage.values())) : null;
         int workerCount = random.nextInt(1, 5);
         double faultProbability = random.nextDouble(0.1, 0.9);
         List<Fault> faults = Stream.of(Fault.values())

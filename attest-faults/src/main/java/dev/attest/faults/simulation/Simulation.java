@@ -16,6 +16,7 @@ import dev.attest.faults.simulation.invariant.IntactDiskIsNotRebuilt;
 import dev.attest.faults.simulation.invariant.OldInstanceNeverCommits;
 import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
 import dev.attest.faults.simulation.invariant.ReadsSeeCommittedState;
+import dev.attest.faults.simulation.invariant.RunbookEndsTheHalt;
 import dev.attest.faults.simulation.invariant.StoreReceivesOnlyCommittedRecords;
 import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
 import dev.attest.faults.simulation.workload.OrdersWorkload;
@@ -23,12 +24,14 @@ import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FormatVersion;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.worker.WorkerStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -37,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of production workers under the faults that a seed selects. Invariants are checked after every event. The run
- * ends with a recovery that must complete, or with damage to the log that must halt the affected tasks.
+ * ends with a recovery that must complete, or with damage to the log that must halt the affected tasks until an
+ * operator has followed the runbook.
  */
 public final class Simulation {
 
@@ -74,8 +78,13 @@ public final class Simulation {
 
     /** {@code trace} receives one line per event. */
     public Simulation(long seed, @Nullable Consumer<String> trace) {
+        this(seed, null, trace);
+    }
+
+    /** Unless {@code damage} is null, it replaces the seed's choice. */
+    Simulation(long seed, @Nullable LogDamage damage, @Nullable Consumer<String> trace) {
         scheduler = new Scheduler(seed);
-        scenario = Scenario.draw(scheduler);
+        scenario = damage == null ? Scenario.draw(scheduler) : Scenario.draw(scheduler, damage);
         recorder = new Recorder(scheduler, coverage, trace);
         Workload workload = scheduler.drawChance(0.6) ? new PaymentsWorkload(scheduler) : new OrdersWorkload(scheduler);
         environment = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder);
@@ -93,12 +102,17 @@ public final class Simulation {
         producer.start(scenario.maxInputGapMs());
         runFaults(scenario.faults(), scenario.faultPeriodMs());
         awaitRecovery();
-        if (scenario.logDamage() != null) {
+        if (scenario.logDamage() == LogDamage.CHANGELOG_TRIMMED_UNDER_OWNER) {
+            awaitRewrite(scenario.logDamage());
+            awaitRebuild();
+        } else if (scenario.logDamage() != null) {
             awaitHalt(scenario.logDamage());
+            if (scenario.logDamage() != LogDamage.ADDED_INPUT_PARTITION) {
+                followRunbook(scenario.logDamage());
+                awaitRebuild();
+            }
         } else if (scheduler.drawChance(0.5)) {
-            recorder.note("final rebuild", "every disk is lost");
-            fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
-            awaitResults();
+            awaitRebuild();
         }
         coverage.add("virtual seconds", scheduler.getMonotonicMs() / 1000);
         return coverage;
@@ -130,6 +144,7 @@ public final class Simulation {
         recorder.addInvariant(new NoStallIsSilent(environment, fleet, history, UnaryOperator.identity()));
         recorder.addInvariant(new HaltsOnlyOnDamage());
         recorder.addInvariant(new FilesSurviveLogDamage());
+        recorder.addInvariant(new RunbookEndsTheHalt());
         if (environment.workload() instanceof PaymentsWorkload payments) {
             recorder.addInvariant(new DiskHoldsNoUncommittedId(history, payments, coverage));
         }
@@ -230,9 +245,7 @@ public final class Simulation {
         }
         List<Integer> partitions = damage.apply(environment, history);
         recorder.record(new Event.LogDamaged(damage.name(), partitions));
-        if (damage.permitsFurtherInput()) {
-            producer.start(scenario.maxInputGapMs());
-        }
+        producer.start(scenario.maxInputGapMs());
         runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
         await("LogDamageHalts", RECOVERY_TIMEOUT_MS, () -> partitions.stream().allMatch(this::isHalted));
         fleet.crashAll(true);
@@ -241,6 +254,89 @@ public final class Simulation {
                 "HaltSurvivesRestart",
                 RECOVERY_TIMEOUT_MS,
                 () -> partitions.stream().allMatch(this::isHalted));
+    }
+
+    /** The owner must write its state again, also while idle. Further faults or format version 1 can turn that into a halt. */
+    private void awaitRewrite(LogDamage damage) {
+        await("CheckpointsCatchUp", RECOVERY_TIMEOUT_MS, this::isEveryCommitDurable);
+        int partition = damage.apply(environment, history).get(0);
+        recorder.record(new Event.LogDamaged(damage.name(), List.of(partition)));
+        long logStart = environment
+                .getPartition(environment.getTopics().getChangelog(), partition)
+                .getOffsets()
+                .start();
+        BooleanSupplier isRewritten = () -> Objects.requireNonNull(history.getLastCommit(partition))
+                        .header()
+                        .rebuildStart()
+                        .offset()
+                >= logStart;
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.Committed committed
+                    && committed.partition() == partition
+                    && isRewritten.getAsBoolean()) {
+                recorder.record(new Event.ChangelogRewritten(partition));
+            }
+        });
+        if (scheduler.drawChance(0.5)) {
+            producer.start(scenario.maxInputGapMs());
+        }
+        boolean hasFaults = scheduler.drawChance(0.6);
+        boolean mayHalt = hasFaults
+                || Objects.requireNonNull(history.getLastCommit(partition))
+                                .header()
+                                .getVersion()
+                        == FormatVersion.V1;
+        await(
+                "OwnerNoticesTruncation",
+                RECOVERY_TIMEOUT_MS,
+                () -> coverage.getCounts().containsKey(ProcessObserver.TRUNCATION_NOTE) || isRewritten.getAsBoolean());
+        if (hasFaults) {
+            runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
+            runFor(RECOVERY_TIMEOUT_MS);
+        }
+        await(
+                "OwnerRewritesChangelog",
+                BACKLOG_TIMEOUT_MS,
+                () -> isRewritten.getAsBoolean() || (mayHalt && isHalted(partition)));
+        if (mayHalt && isHalted(partition)) {
+            followRunbook(damage);
+        } else {
+            awaitResults();
+            recorder.note("recovered from: " + damage, "without an operator");
+        }
+    }
+
+    /** Afterwards every retained input must get exactly one result, from the state that the earlier results imply. */
+    private void followRunbook(LogDamage damage) {
+        Operator operator = new Operator(environment, fleet, history);
+        List<Machine> enabled = fleet.listEnabled();
+        producer.stop();
+        runFor(IDLE_DELAY_MS);
+        if (operator.needsStoppedWorkers(damage)) {
+            enabled.forEach(machine -> machine.setEnabled(false));
+            fleet.listProcesses().forEach(WorkerProcess::requestStop);
+            await(
+                    "HaltedWorkersStop",
+                    RECOVERY_TIMEOUT_MS,
+                    () -> fleet.listProcesses().isEmpty());
+        }
+        try {
+            operator.followRunbook(damage);
+        } catch (RuntimeException e) {
+            recorder.recordViolation("RunbookStepsSucceed", "after " + damage + ": " + e, e);
+            recorder.throwIfViolated();
+        }
+        enabled.forEach(machine -> machine.setEnabled(true));
+        producer.start(scenario.maxInputGapMs());
+        runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
+        awaitResults();
+        recorder.note("recovered from: " + damage, "");
+    }
+
+    private void awaitRebuild() {
+        recorder.note("final rebuild", "every disk is lost");
+        fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
+        awaitResults();
     }
 
     private boolean isEveryCommitDurable() {

@@ -8,6 +8,7 @@ import dev.attest.store.Evidence;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
+import dev.attest.store.commit.EncodedCommitRecord;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -53,6 +54,9 @@ final class StoreObserver implements InvocationHandler {
         } else if (method.getName().equals("apply") && arguments[0] instanceof CommittedRecord record) {
             lastCommit = new CommitPoint(record.record().getHeader(), record.offset());
             process.record(new Event.Applying(copy, lastCommit));
+            if (record.record() instanceof EncodedCommitRecord encoded && encoded.isReset()) {
+                copy.disk().durableSequences().remove(copy.partition());
+            }
         }
         Object result = invokeTarget(store, method, arguments);
         if (isWipe) {

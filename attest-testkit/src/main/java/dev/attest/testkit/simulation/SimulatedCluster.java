@@ -40,7 +40,7 @@ public final class SimulatedCluster {
 
     private final Scheduler scheduler;
     private final List<SimulatedPeerNetwork> peerNetworks = new ArrayList<>();
-    private final String clusterId;
+    private String clusterId;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
     private final SimulatedTransactionLog transactionLog = new SimulatedTransactionLog();
@@ -140,6 +140,11 @@ public final class SimulatedCluster {
 
     public SimulatedTransactionLog getTransactionLog() {
         return transactionLog;
+    }
+
+    /** Makes this another cluster with the same topics, as a mirror is. */
+    public void setClusterId(String clusterId) {
+        this.clusterId = clusterId;
     }
 
     public void setListener(Listener listener) {

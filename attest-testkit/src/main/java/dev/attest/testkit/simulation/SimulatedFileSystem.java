@@ -132,12 +132,19 @@ public final class SimulatedFileSystem implements FileSystem {
     @Override
     public void rename(Path source, Path target) throws IOException {
         synchronized (disk) {
-            if (!Objects.equals(source.getParent(), target.getParent())) {
-                throw new IllegalArgumentException(source + " and " + target + " are in different directories");
-            }
             beginOperation(Operation.RENAME, source);
             DiskNode node = getNode(source, DiskNode.class);
-            getParent(source).change(getName(source), getName(target), node);
+            if (Objects.equals(source.getParent(), target.getParent())) {
+                getParent(source).change(getName(source), getName(target), node);
+            } else if (node instanceof DirectoryNode) {
+                // Each directory loses its unsynced changes by itself, which would break the atomicity.
+                getParent(target).change(null, getName(target), node);
+                getParent(target).sync();
+                getParent(source).change(getName(source), null, node);
+                getParent(source).sync();
+            } else {
+                throw new IllegalArgumentException(source + " and " + target + " are in different directories");
+            }
         }
     }
 

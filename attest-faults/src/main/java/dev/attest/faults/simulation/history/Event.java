@@ -84,6 +84,12 @@ public sealed interface Event {
     /** The log has lost or changed confirmed data of the tasks in {@code partitions}. */
     record LogDamaged(String kind, List<Integer> partitions) implements Event {}
 
+    /** The operator has completed the runbook's steps up to the last one, which resumes the tasks. */
+    record LogRepaired(boolean hasNewControlTopic) implements Event {}
+
+    /** An owner has completed a snapshot, so the truncated changelog can rebuild the task again. */
+    record ChangelogRewritten(int partition) implements Event {}
+
     /** An occurrence that is only counted and traced, such as a fault. */
     record Noted(String name, String detail) implements Event {}
 

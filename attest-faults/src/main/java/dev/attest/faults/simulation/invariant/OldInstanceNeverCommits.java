@@ -12,6 +12,8 @@ public final class OldInstanceNeverCommits implements Invariant {
     public void check(Event event) {
         if (event instanceof Event.Verified verified) {
             newestStartedClaims.merge(verified.copy().partition(), verified.claimOffset(), Math::max);
+        } else if (event instanceof Event.LogRepaired repaired && repaired.hasNewControlTopic()) {
+            newestStartedClaims.clear();
         } else if (event instanceof Event.Committed committed) {
             long newest = newestStartedClaims.getOrDefault(committed.partition(), -1L);
             Invariant.require(

@@ -14,8 +14,7 @@ public record VerifiedStateIsLastCommit(History history) implements Invariant {
         if (event instanceof Event.Verified verified) {
             int partition = verified.copy().partition();
             CommitPoint commit = verified.store().getLastCommit();
-            CommitPoint next = history.getCommit(
-                    partition, commit == null ? 1 : commit.header().sequence() + 1);
+            CommitPoint next = history.getNextCommit(partition, commit);
             Invariant.require(
                     next == null || next.header().claimOffset() > verified.claimOffset(),
                     () -> "the store lacks " + next);

@@ -1,0 +1,140 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.Reseed;
+import dev.attest.recovery.Resume;
+import dev.attest.recovery.SetAside;
+import dev.attest.store.CommitPoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+
+/**
+ * Follows docs/runbook.md after damage to the log. A command can crash, and is then run again. Beforehand the operator
+ * tries commands out of order, which must be refused or harmless.
+ */
+record Operator(Environment environment, Fleet fleet, History history) {
+    private enum Action {
+        REPIN,
+        RESEED,
+        SET_ASIDE,
+        MOVE_INPUT,
+        KEEP_OFFSETS,
+        SET_OFFSETS,
+        RESUME
+    }
+
+    /** Returns whether the steps for {@code damage} need the workers stopped. */
+    boolean needsStoppedWorkers(LogDamage damage) {
+        return !listSteps(damage).equals(List.of(Action.MOVE_INPUT));
+    }
+
+    void followRunbook(LogDamage damage) {
+        List<Action> steps = listSteps(damage);
+        if (needsStoppedWorkers(damage)) {
+            tryOtherActions(damage);
+        }
+        steps.forEach(this::runAction);
+        environment.recorder().record(new Event.LogRepaired(damage == LogDamage.RECREATED_CONTROL_TOPIC));
+        runAction(Action.RESUME);
+    }
+
+    private List<Action> listSteps(LogDamage damage) {
+        return switch (damage) {
+            case LOST_CHANGELOG_TAIL,
+                    LOST_COMMITS_AND_RESULTS,
+                    REPLACED_LAST_COMMIT,
+                    FORKED_CHANGELOG,
+                    FOREIGN_CHANGELOG_RECORD ->
+                history.hasLostResults() ? List.of(Action.SET_ASIDE) : List.of(Action.RESEED, Action.SET_ASIDE);
+            case TRIMMED_CHANGELOG, CHANGELOG_TRIMMED_UNDER_OWNER -> List.of(Action.RESEED);
+            case RECREATED_CHANGELOG, RECREATED_CHANGELOG_AND_INPUT ->
+                List.of(Action.REPIN, Action.RESEED, Action.SET_ASIDE);
+            case MIRRORED_CLUSTER -> List.of(Action.REPIN, Action.RESEED, Action.SET_ASIDE, Action.SET_OFFSETS);
+            case RECREATED_CONTROL_TOPIC -> List.of(Action.REPIN, Action.KEEP_OFFSETS);
+            case RECREATED_INPUT -> List.of(Action.REPIN);
+            case LOST_INPUT_TAIL, TRIMMED_INPUT -> List.of(Action.MOVE_INPUT);
+            case ADDED_INPUT_PARTITION -> throw new IllegalArgumentException("the runbook has no steps for " + damage);
+        };
+    }
+
+    /** Leaves out the choice between the log and the disks after lost commits, which only the results can decide. */
+    private void tryOtherActions(LogDamage damage) {
+        List<Action> actions =
+                new ArrayList<>(List.of(Action.REPIN, Action.RESEED, Action.SET_ASIDE, Action.MOVE_INPUT));
+        switch (damage) {
+            case LOST_CHANGELOG_TAIL, LOST_COMMITS_AND_RESULTS, REPLACED_LAST_COMMIT ->
+                actions.remove(history.hasLostResults() ? Action.RESEED : Action.SET_ASIDE);
+            default -> {}
+        }
+        while (environment.scheduler().drawChance(0.6)) {
+            try {
+                runAction(environment.scheduler().drawElement(actions));
+            } catch (IllegalStateException e) {
+                environment.recorder().note("recover refused", String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    private void runAction(Action action) {
+        List<Machine> machines = new ArrayList<>(
+                fleet.machines().subList(0, environment.scenario().workerCount()));
+        Collections.shuffle(machines, new Random(environment.drawSeed()));
+        boolean isForEachDisk = action == Action.RESEED || action == Action.SET_ASIDE;
+        for (Machine machine : isForEachDisk ? machines : machines.subList(0, 1)) {
+            runCommand(action, isForEachDisk ? machine.getDisk() : StateDisk.createEmpty(0));
+        }
+    }
+
+    private void runCommand(Action action, StateDisk disk) {
+        while (true) {
+            environment.recorder().note("recover: " + action, "");
+            RecoverProcess process = new RecoverProcess(environment, fleet, history, disk);
+            if (environment.scheduler().drawChance(0.6)) {
+                process.scheduleCrash();
+            }
+            boolean isComplete = process.runAction(log -> callAction(action, log));
+            if (environment.scheduler().drawChance(0.5)) {
+                disk.device().losePower();
+            }
+            environment.recorder().throwIfViolated();
+            if (isComplete) {
+                break;
+            }
+            environment.recorder().note("crash in recover: " + action, "");
+        }
+        if (action == Action.SET_ASIDE || action == Action.RESEED) {
+            disk.durableSequences().clear();
+        }
+    }
+
+    private void callAction(Action action, DamagedLog log) {
+        List<Integer> halted = log.selectHalted(List.of());
+        switch (action) {
+            case REPIN -> Repin.replaceIdentity(log);
+            case RESEED -> Reseed.writeCopies(log, halted, StateDisk.DIRECTORY, false);
+            case SET_ASIDE -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false);
+            case MOVE_INPUT, KEEP_OFFSETS ->
+                MoveInput.movePositions(log, halted, Map.of(), action == Action.KEEP_OFFSETS);
+            case SET_OFFSETS -> halted.forEach(partition -> setOffsets(log, partition));
+            case RESUME -> Resume.clearHalts(log, halted, false);
+        }
+    }
+
+    /** The operator finds each offset from the task's last result. */
+    private void setOffsets(DamagedLog log, int partition) {
+        CommitPoint last = Objects.requireNonNull(history.getLastCommit(partition));
+        for (String topic : last.header().progress().positions().keySet()) {
+            MoveInput.movePositions(
+                    log, List.of(partition), Map.of(topic, history.getFirstUnprocessed(topic, partition)), false);
+        }
+    }
+}

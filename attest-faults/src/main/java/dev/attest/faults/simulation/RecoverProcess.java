@@ -1,0 +1,165 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.RecoveryEnvironment;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Clock;
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.io.FileSystem;
+import dev.attest.testkit.simulation.SimulatedCrash;
+import dev.attest.testkit.simulation.SimulatedFileSystem;
+import dev.attest.testkit.simulation.SimulatedLog;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
+
+/** One run of {@code attest recover}: the production actions on the simulated log and disk. While it waits, events run. */
+final class RecoverProcess implements RecoveryEnvironment {
+    private static final long POLL_INTERVAL_MS = 5;
+
+    private final Environment environment;
+    private final Fleet fleet;
+    private final History history;
+    private final SimulatedFileSystem fileSystem;
+    private final BlockingScheduling scheduling;
+    private final List<SimulatedLog> logs = new ArrayList<>();
+    private Map<TopicPartition, Long> publishedOffsets = Map.of();
+    private long remainingPauseCount = Long.MAX_VALUE;
+    private boolean isWriting;
+
+    RecoverProcess(Environment environment, Fleet fleet, History history, StateDisk disk) {
+        this.environment = environment;
+        this.fleet = fleet;
+        this.history = history;
+        fileSystem = disk.device().mount();
+        scheduling = new BlockingScheduling(environment.scheduler(), this::runEvents);
+    }
+
+    /** Crashes the process in a wait or a disk operation. */
+    void scheduleCrash() {
+        if (environment.scheduler().drawChance(0.7)) {
+            remainingPauseCount = environment.scheduler().drawLogUniform(300);
+        } else {
+            fileSystem.crashAfter(environment.scheduler().drawLogUniform(300));
+        }
+    }
+
+    void setPublishedOffsets(Map<TopicPartition, Long> offsets) {
+        publishedOffsets = offsets;
+    }
+
+    /** Runs {@code action} and ends the process. Returns false if it has crashed. */
+    boolean runAction(Consumer<DamagedLog> action) {
+        try (DamagedLog log = new DamagedLog(this, false)) {
+            action.accept(log);
+            return !fileSystem.isKilled();
+        } catch (RuntimeException | SimulatedCrash e) {
+            if (!fileSystem.isKilled()) {
+                throw e;
+            }
+            return false;
+        } finally {
+            kill();
+        }
+    }
+
+    private void kill() {
+        fileSystem.kill();
+        logs.forEach(log -> log.getConnection().kill());
+    }
+
+    private void runEvents() {
+        if (fileSystem.isKilled() || (isWriting && remainingPauseCount-- <= 0)) {
+            kill();
+            throw new SimulatedCrash();
+        }
+        environment.scheduler().runFor(POLL_INTERVAL_MS);
+    }
+
+    @Override
+    public String getApplicationId() {
+        return environment.getTopics().applicationId();
+    }
+
+    @Override
+    public Log connect() {
+        SimulatedLog log = environment.cluster().connect();
+        log.getConnection().setMaxLatencyMs(environment.scenario().maxLatencyMs());
+        log.setAppendListener((record, offset) -> {
+            if (record.topic().equals(environment.getTopics().getControl().topic())
+                    && record.value() != null
+                    && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Claim claim) {
+                history.addOperatorSession(claim.sessionId());
+            }
+        });
+        logs.add(log);
+        return log;
+    }
+
+    @Override
+    public Log connectForWriting(Topics topics) {
+        isWriting = true;
+        return connect();
+    }
+
+    @Override
+    public BlockingScheduling getScheduling() {
+        return scheduling;
+    }
+
+    @Override
+    public Clock getClock() {
+        return environment.scheduler();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return environment.scheduler().getRandom();
+    }
+
+    @Override
+    public FileSystem getFileSystem() {
+        return fileSystem;
+    }
+
+    @Override
+    public StateDirectory lockDirectory(Path path) {
+        return StateDirectories.open(
+                fileSystem, path, environment.scenario().storeOptions(), Runnable::run, getRandom());
+    }
+
+    @Override
+    public void requireStoppedWorkers() {
+        if (!fleet.listProcesses().isEmpty()) {
+            throw new IllegalStateException("a worker is running");
+        }
+    }
+
+    @Override
+    public List<String> listTransactionalIds() {
+        return history.listSessions().stream()
+                .map(environment.getTopics()::getTransactionalId)
+                .toList();
+    }
+
+    @Override
+    public Map<TopicPartition, Long> readPublishedOffsets() {
+        return publishedOffsets;
+    }
+
+    @Override
+    public void printLine(String line) {
+        environment.recorder().note("lines printed by recover", line);
+    }
+}

@@ -1,0 +1,129 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.Reseed;
+import dev.attest.recovery.Resume;
+import dev.attest.recovery.SetAside;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Commands of {@code attest recover} that would skip input, repeat it or lose state if they were carried out. */
+class RecoveryActionsTest extends LoadedFleetTestBase {
+    private static final List<Integer> PARTITIONS = List.of(0);
+
+    private History history;
+    private Machine machine;
+    private StateDisk olderDisk;
+    private String input;
+
+    @Override
+    void prepareEnvironment() {
+        history = new History(environment.workload(), 1);
+    }
+
+    @BeforeEach
+    void runAndStopWorker() {
+        startWorkers(1, 0, 1, 20_000);
+        machine = fleet.machines().get(0);
+        olderDisk = machine.getDisk().copy(1);
+        input = environment.listExternalInputs().get(0);
+        runFor(10_000);
+        producer.stop();
+        runFor(5_000);
+        machine.setEnabled(false);
+        machine.getProcess().requestStop();
+        assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000))
+                .isTrue();
+    }
+
+    @Test
+    void reseedSkipsADiskThatIsBehindTheConsumerGroup() {
+        deleteChangelogRecords();
+        RecoverProcess process = new RecoverProcess(environment, fleet, history, olderDisk);
+        process.setPublishedOffsets(Map.of(
+                new TopicPartition(input, 0),
+                environment.getPartition(input, 0).getOffsets().end()));
+
+        process.runAction(RecoveryActionsTest::reseedTask);
+
+        assertThatThrownBy(() -> runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false)))
+                .hasMessageContaining("has no commit");
+    }
+
+    @Test
+    void setAsideKeepsTheCopyOfATaskThatTheLogCannotRebuild() {
+        deleteChangelogRecords();
+        List<Path> files = machine.getDisk().device().listFiles();
+
+        runAction(machine.getDisk(), log -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false));
+
+        assertThat(machine.getDisk().device().listFiles()).isEqualTo(files);
+    }
+
+    @Test
+    void moveInputIsRefusedUntilARecreatedInputIsPinned() {
+        environment.cluster().createTopic(input, 1, 1 << 20);
+        publishHalt();
+
+        assertThatThrownBy(() -> runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), false)))
+                .hasMessageContaining("repin");
+    }
+
+    @Test
+    void reseedOfAnEmptiedChangelogDoesNotRestoreThePositionInARecreatedInput() {
+        long formerEnd = environment.getPartition(input, 0).getOffsets().end();
+        deleteChangelogRecords();
+        environment.cluster().createTopic(input, 1, 1 << 20);
+        LongStream.rangeClosed(0, formerEnd).forEach(index -> producer.appendToAll());
+        SimulatedPartition output =
+                environment.getPartition(environment.getTopics().outputs().get(0), 0);
+        long outputEnd = output.getOffsets().end();
+
+        runAction(machine.getDisk(), Repin::replaceIdentity);
+        runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        machine.setEnabled(true);
+        runFor(60_000);
+
+        assertThat(output.readCommitted(outputEnd).size()).isEqualTo(formerEnd + 1);
+    }
+
+    private static void reseedTask(DamagedLog log) {
+        Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, false);
+    }
+
+    private void runAction(StateDisk disk, Consumer<DamagedLog> action) {
+        assertThat(new RecoverProcess(environment, fleet, history, disk).runAction(action))
+                .isTrue();
+    }
+
+    private void deleteChangelogRecords() {
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        changelog.deleteBefore(changelog.getOffsets().end());
+        publishHalt();
+    }
+
+    private void publishHalt() {
+        var append = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.Halt(0, "a worker's finding"));
+        assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
+    }
+}

@@ -1,0 +1,36 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs the simulation with each kind of log damage, and the runbook's steps after it. */
+class RunbookTest {
+    private static final int SEED_COUNT = 3;
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ADDED_INPUT_PARTITION")
+    void everyRetainedInputGetsOneResultAfterTheRunbook(LogDamage damage) {
+        long firstSeed = 1_000_000L * damage.name().length();
+        List<String> failures = LongStream.range(firstSeed, firstSeed + SEED_COUNT)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> {
+                    try {
+                        assertThat(new Simulation(seed, damage, null).run().getCounts())
+                                .containsKeys("recovered from: " + damage, "final rebuild");
+                        return Stream.empty();
+                    } catch (AssertionError e) {
+                        return Stream.of(
+                                "simulate --seed " + seed + " --damage " + damage + ": " + e.getMessage() + "\n");
+                    }
+                })
+                .toList();
+
+        assertThat(failures).isEmpty();
+    }
+}
