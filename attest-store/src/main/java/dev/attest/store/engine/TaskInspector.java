@@ -68,8 +68,10 @@ public final class TaskInspector {
         content.stores()
                 .forEach(store ->
                         summaries.put(store.definition(), new TableSummary(store.entryCount(), store.digest())));
+        // A section inside a snapshot summarizes only the entries up to it.
+        boolean hasSummaries = content.isComplete() && !logged.isInsideSnapshot();
         for (TableSection section :
-                content.isComplete() ? ((EncodedCommitRecord) logged).getSections() : List.<TableSection>of()) {
+                hasSummaries ? ((EncodedCommitRecord) logged).getSections() : List.<TableSection>of()) {
             TableSummary expected = section.definition().kind() == StoreDefinition.Kind.KEY_VALUE
                     ? KeyValueTable.readSummary(section.openReader())
                     : WindowedSetFactory.readSummary(section.openReader());
