@@ -40,6 +40,10 @@ final class BrokerProbe {
     private Reachability reachability = Reachability.UNKNOWN;
     private CompletableFuture<LogDescription> description = new CompletableFuture<>();
     private long descriptionMs = Long.MIN_VALUE / 2;
+
+    /** Whether the probed partitions are from a description of this stall. Else a failed broker's successor can answer. */
+    private boolean areLeadersNew;
+
     private long pollMs;
     private long requestMs = Long.MIN_VALUE / 2;
 
@@ -63,6 +67,7 @@ final class BrokerProbe {
         }
         pollMs = nowMs;
         if (isIdle) {
+            descriptionMs = Long.MIN_VALUE / 2;
             return Reachability.UNKNOWN;
         }
         List<Integer> reachable = new ArrayList<>();
@@ -81,6 +86,7 @@ final class BrokerProbe {
                 broker.unreachableMs = nowMs;
                 unreachable.add(id);
             } else if (isWitness
+                    && areLeadersNew
                     && nowMs - broker.answerMs < timeoutMs / 2
                     && nowMs - broker.unreachableMs > context.settings().progressTimeoutMs()) {
                 reachable.add(id);
@@ -90,7 +96,8 @@ final class BrokerProbe {
             LOGGER.warn("Brokers {} have not answered this worker for {} ms", unreachable, timeoutMs);
         }
         reachability = new Reachability(reachable, unreachable);
-        if (nowMs - requestMs >= timeoutMs / (isWitness ? WITNESS_REQUEST_COUNT : 1)) {
+        if (hasNewDescription() != areLeadersNew
+                || nowMs - requestMs >= timeoutMs / (isWitness ? WITNESS_REQUEST_COUNT : 1)) {
             sendRequests(nowMs);
         }
         return reachability;
@@ -100,17 +107,22 @@ final class BrokerProbe {
     private LogDescription pollDescription(long nowMs) {
         if (nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
             descriptionMs = nowMs;
-            description = context.log().describeTopics(context.topics().listAll());
+            description = context.scheduling()
+                    .watch(context.log().describeTopics(context.topics().listAll()));
         }
-        return description.isDone() && !description.isCompletedExceptionally()
-                ? description.join()
-                : context.description().get();
+        return hasNewDescription() ? description.join() : context.description().get();
+    }
+
+    private boolean hasNewDescription() {
+        return description.isDone() && !description.isCompletedExceptionally();
     }
 
     private void sendRequests(long nowMs) {
         requestMs = nowMs;
         SortedMap<Integer, TopicPartition> partitionsByLeader = new TreeMap<>();
-        pollDescription(nowMs).topics().forEach((name, topic) -> {
+        LogDescription current = pollDescription(nowMs);
+        areLeadersNew = hasNewDescription() && current.equals(description.join());
+        current.topics().forEach((name, topic) -> {
             for (int partition = 0; partition < topic.getPartitionCount(); partition++) {
                 int leader = topic.leaders().get(partition);
                 if (leader >= 0 && !partitionsByLeader.containsKey(leader)) {
@@ -124,6 +136,7 @@ final class BrokerProbe {
             if (!partition.equals(broker.partition)) {
                 // The leaders have moved, so a pending request says nothing about this broker.
                 broker.partition = partition;
+                broker.answerMs = Long.MIN_VALUE / 2;
                 broker.request = null;
             }
             if (broker.request == null) {

@@ -150,7 +150,12 @@ public final class Election {
                 context.clock().getEpochMs(),
                 latest.term() + (isCoordinator() ? 0 : 1),
                 latest.reportRequestId() + (needsReports ? 1 : 0),
-                listProbedTasks(members));
+
+                // After an outage of the log, a witness has not seen the failure from which the owner is still
+                // recovering.
+                nowMs - membership.getLastOutageMs() < context.timing().allowanceMs()
+                        ? List.of()
+                        : listProbedTasks(members));
         if (needsReports
                 || nowMs - sentMs >= intervalMs
                 || !next.succession().equals(latest.succession())
@@ -185,8 +190,8 @@ public final class Election {
         if (liveCount == 0 && index < 0 && hasRestartedPredecessor(membership)) {
             liveCount = 1;
         }
-        long silenceMs =
-                nowMs - Math.max(Math.max(readMs, membership.getLastOutageMs()), nowMs - membership.getObservedMs());
+        long silenceMs = membership.getEchoSentMs()
+                - Math.max(Math.max(readMs, membership.getLastOutageMs()), nowMs - membership.getObservedMs());
         return liveCount == 0 || silenceMs >= timeoutMs + (liveCount - 1) * intervalMs;
     }
 

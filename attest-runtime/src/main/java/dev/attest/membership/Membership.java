@@ -255,6 +255,11 @@ public final class Membership {
         return lastJoinMs;
     }
 
+    /** Returns the time up to which the log is known to have worked. */
+    long getEchoSentMs() {
+        return echoSentMs;
+    }
+
     /** Returns when this worker's heartbeats last returned after a long interruption. */
     long getLastOutageMs() {
         return lastOutageMs;

@@ -3,8 +3,10 @@ package dev.attest.faults.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.FeatureLevel;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -96,5 +98,27 @@ class UnreachableBrokerTest {
 
         assertThat(application.placementCount).isZero();
         assertThat(application.fenceCount).isZero();
+    }
+
+    /** The control topic has a replica on the broker, so no standby is asked to probe until the broker has been replaced. */
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void brokerFailureThatAlsoDelaysAppendsMovesNothing(int seed) {
+        ModelApplication application = startApplication(seed, 3, 1);
+        ModelWorker owner = application.getOwner(1);
+        List<SimulatedPartition> partitions = Stream.of(
+                        ModelApplication.TOPICS.getControl(), ModelApplication.TOPICS.getHeartbeat())
+                .map(application.cluster::getPartition)
+                .toList();
+
+        cutOff(application, owner, 1);
+        partitions.forEach(SimulatedPartition::beginOutage);
+        application.scheduler.runFor(4_000);
+        partitions.forEach(SimulatedPartition::endOutage);
+        application.scheduler.runFor(2_000);
+        owner.cutTimesMs.clear();
+        application.scheduler.runFor(10_000);
+
+        assertThat(application.placementCount).isZero();
     }
 }
