@@ -46,7 +46,9 @@ A stall alone does not show whether a move would help. Moving on a timeout flaps
 
 So the owner asks each broker for an offset. If one is silent for 600 ms, the leader heartbeat names the stalled tasks, and their standbys ask too. The task moves only to a worker that gets answers and has had no failure from that broker for a progress timeout, so workers that reconnect one by one after a restart take nothing from each other. The owner keeps probing, and gets no task back until it is answered.
 
-On real processes, the first version moved the task after 1.4 s when the changelog's leader was cut, and after 2.8 s for the input's: a fetch counted as stalled only after 2 s. That is now 1.25 s, just above a long poll.
+On real processes, the first version moved the task after 1.4 s when the changelog's leader was cut, and after 2.8 s for the input's: a fetch counted as stalled only after 2 s. That is now 1.25 s, just above a long poll; one further run at a load average above 100 took 2.7 s.
+
+**Wrong guess: that the standby has always seen a broker fail.** In one of two real runs, killing a broker moved the task. Its logs were lost, but the other run showed that a dead follower also holds up appends to the control topic. The standby then begins to probe only after the election, and gets its answer from the new leader. A model of that sequence failed 5 of 5 seeds. Now a standby first describes the topics again, and nobody is asked to probe for 3 s after the coordinator's own appends were held up.
 
 A broker that leads none of the application's partitions is not probed. If it is the owner's transaction coordinator, the progress timeout applies.
 
