@@ -5,6 +5,8 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.peer.PeerNetwork;
+import dev.attest.peer.tls.TlsPeerNetwork;
 import dev.attest.runtime.Clock;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
@@ -25,7 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /** The real log, state directory and background threads of one worker. */
-record WorkerResources(Log log, StateDirectory directory, ExecutorService background, SplittableRandom random)
+record WorkerResources(
+        Log log, StateDirectory directory, ExecutorService background, SplittableRandom random, PeerNetwork peers)
         implements AutoCloseable {
     /** Opens the log and the directory in parallel: both are on the path from a restart to its first result. */
     static WorkerResources open(AttestConfig config, Topics topics) {
@@ -41,7 +44,12 @@ record WorkerResources(Log log, StateDirectory directory, ExecutorService backgr
                 // Without standbys, these tasks are placed here unless another worker has rebuilt them.
                 directory.preloadTasks();
             }
-            return new WorkerResources(RunningWorker.join(log), directory, background, random);
+            return new WorkerResources(
+                    RunningWorker.join(log),
+                    directory,
+                    background,
+                    random,
+                    TlsPeerNetwork.open(config.getPeerSettings()));
         } catch (RuntimeException e) {
             var unused = log.thenAccept(Log::close);
             if (directory != null) {
@@ -53,12 +61,13 @@ record WorkerResources(Log log, StateDirectory directory, ExecutorService backgr
     }
 
     WorkerEnvironment createEnvironment(WorkerListener listener) {
-        return new WorkerEnvironment(log, directory, Clock.SYSTEM, random, listener);
+        return new WorkerEnvironment(log, directory, Clock.SYSTEM, random, listener, peers);
     }
 
     @Override
     public void close() {
         try (directory) {
+            peers.close();
             log.close();
         } finally {
             background.shutdown();

@@ -44,6 +44,10 @@ public final class AttestConfig {
     public static final String TRUNCATION_DELAY_MS = "changelog.truncation.delay.ms";
     public static final String LOG_CHECK_INTERVAL_MS = "log.check.interval.ms";
     public static final String MAX_FEATURE_LEVEL = "max.feature.level";
+    public static final String PEER_PORT = "peer.port";
+    public static final String PEER_HOST = "peer.host";
+    public static final String PEER_ADVERTISED_HOST = "peer.advertised.host";
+    public static final String PEER_ADVERTISED_PORT = "peer.advertised.port";
 
     private static final String EXACTLY_ONCE = "exactly_once_v2";
 
@@ -119,7 +123,7 @@ public final class AttestConfig {
                     16L << 20,
                     between(1, 1 << 30),
                     LOW,
-                    "Uncommitted state and output at which a thread commits early.")
+                    "Uncommitted state and output at which a thread commits early. The thread lowers this limit while a Kafka quota throttles it, or while large transactions fail.")
             .define(HEARTBEAT_INTERVAL_MS, LONG, 200L, atLeast(1), LOW, "The time between heartbeats.")
             .define(
                     FAILURE_TIMEOUT_MS,
@@ -155,7 +159,33 @@ public final class AttestConfig {
                     FeatureLevel.LATEST.getNumber(),
                     between(1, FeatureLevel.LATEST.getNumber()),
                     LOW,
-                    "The highest feature level that this worker agrees to. It does not lower the application's level.");
+                    "The highest feature level that this worker agrees to. It does not lower the application's level.")
+            .define(
+                    PEER_PORT,
+                    INT,
+                    0,
+                    between(-1, 65_535),
+                    LOW,
+                    "The port on which other workers connect, authenticated and encrypted. 0 takes any free port. -1 opens none, so the worker uses Kafka only.")
+            .define(
+                    PEER_HOST,
+                    STRING,
+                    "",
+                    LOW,
+                    "The address that the peer port binds. Empty means the interface that reaches the brokers.")
+            .define(
+                    PEER_ADVERTISED_HOST,
+                    STRING,
+                    "",
+                    LOW,
+                    "The host under which other workers reach the peer port. Empty means the bound address.")
+            .define(
+                    PEER_ADVERTISED_PORT,
+                    INT,
+                    0,
+                    between(0, 65_535),
+                    LOW,
+                    "The port under which other workers reach the peer port. 0 means the bound port.");
 
     private final AbstractConfig values;
     private final KafkaOverrides overrides;
@@ -262,6 +292,15 @@ public final class AttestConfig {
                 values.getLong(TRUNCATION_DELAY_MS),
                 values.getLong(LOG_CHECK_INTERVAL_MS),
                 FeatureLevel.fromNumber(values.getInt(MAX_FEATURE_LEVEL)));
+    }
+
+    public PeerSettings getPeerSettings() {
+        return new PeerSettings(
+                values.getString(PEER_HOST),
+                values.getInt(PEER_PORT),
+                values.getString(PEER_ADVERTISED_HOST),
+                values.getInt(PEER_ADVERTISED_PORT),
+                values.getList(BOOTSTRAP_SERVERS));
     }
 
     /** Returns the user's settings for {@code scope}, without prefix. They include secrets. */

@@ -22,7 +22,26 @@ public record ClusterStatus(
         List<String> inputs) {
     /** A live worker. See {@link WorkerReport} for {@code stalledMs} and {@code isLeaving}. */
     public record Worker(
-            WorkerId id, String name, String zone, int threadCount, long uptimeMs, long stalledMs, boolean isLeaving) {}
+            WorkerId id,
+            String name,
+            String zone,
+            int threadCount,
+            long uptimeMs,
+            long stalledMs,
+            boolean isLeaving,
+            Peer peer) {}
+
+    /**
+     * A worker's peer port.
+     *
+     * @param address null if it has published none
+     * @param isBlocked whether a live worker has been unable to connect to it for several seconds
+     */
+    public record Peer(@Nullable String address, boolean isBlocked) {
+        public String formatState() {
+            return address == null ? "off" : isBlocked ? "blocked" : "open";
+        }
+    }
 
     /**
      * One task.

@@ -3,6 +3,7 @@ package dev.attest.placement;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
+import dev.attest.control.Endpoints;
 import dev.attest.control.TaskControl;
 import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
@@ -13,7 +14,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins placements and halts with the reports of the live workers. */
@@ -28,7 +32,16 @@ final class ClusterStatusBuilder {
     static ClusterStatus build(
             List<Integer> leaders, @Nullable WorkerId coordinator, List<Heartbeat> heartbeats, ControlView control) {
         ClusterStatusBuilder builder = new ClusterStatusBuilder();
-        heartbeats.forEach(builder::addWorker);
+        Endpoints endpoints = control.getEndpoints();
+        Set<WorkerId> blocked = heartbeats.stream()
+                .flatMap(heartbeat -> Stream.ofNullable(endpoints.findRecord(heartbeat.worker())))
+                .flatMap(record -> record.unreachable().stream())
+                .collect(Collectors.toSet());
+        for (Heartbeat heartbeat : heartbeats) {
+            ControlRecord.Endpoint record = endpoints.findRecord(heartbeat.worker());
+            String address = record == null ? null : record.address().formatAddress();
+            builder.addWorker(heartbeat, new ClusterStatus.Peer(address, blocked.contains(heartbeat.worker())));
+        }
         return new ClusterStatus(
                 builder.workers.containsKey(coordinator) ? coordinator : null,
                 builder.workers.values().stream()
@@ -50,7 +63,7 @@ final class ClusterStatusBuilder {
                         .toList();
     }
 
-    private void addWorker(Heartbeat heartbeat) {
+    private void addWorker(Heartbeat heartbeat, ClusterStatus.Peer peer) {
         Heartbeat.Details details = heartbeat.details();
         if (details != null) {
             workers.put(
@@ -62,7 +75,8 @@ final class ClusterStatusBuilder {
                             details.threadCount(),
                             heartbeat.uptimeMs(),
                             heartbeat.stalledMs(),
-                            heartbeat.state() == Heartbeat.State.LEAVING));
+                            heartbeat.state() == Heartbeat.State.LEAVING,
+                            peer));
             details.copies().forEach(copy -> reports.put(new CopyKey(heartbeat.worker(), copy.partition()), copy));
         }
     }

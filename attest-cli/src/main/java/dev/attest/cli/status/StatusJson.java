@@ -57,6 +57,8 @@ final class StatusJson {
         json.writeNumberField("stalled_ms", row.worker().stalledMs());
         json.writeNumberField("running_tasks", row.runningCount());
         json.writeNumberField("standby_tasks", row.standbyCount());
+        json.writeStringField("peer_address", row.worker().peer().address());
+        json.writeStringField("peer_state", row.worker().peer().formatState());
         json.writeNumberField("brokers", row.brokerCount());
         json.writeEndObject();
     }

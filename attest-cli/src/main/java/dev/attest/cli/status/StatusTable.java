@@ -1,6 +1,7 @@
 package dev.attest.cli.status;
 
 import dev.attest.cli.TextTable;
+import dev.attest.placement.ClusterStatus;
 import dev.attest.runtime.Stall;
 import dev.attest.task.Verdict;
 import java.time.Duration;
@@ -13,7 +14,8 @@ final class StatusTable {
     private StatusTable() {}
 
     static String formatStatus(StatusView status) {
-        TextTable workers = new TextTable("WORKER", "ZONE", "RUNNING", "STANDBY", "BROKERS", "UPTIME", "ROLE");
+        TextTable workers =
+                new TextTable("WORKER", "ZONE", "RUNNING", "STANDBY", "BROKERS", "UPTIME", "ROLE", "PEER PORT");
         for (StatusView.WorkerRow row : status.workers()) {
             Duration uptime = Duration.ofMillis(row.worker().uptimeMs());
             workers.addRow(
@@ -29,14 +31,15 @@ final class StatusTable {
                             uptime.toMinutesPart(),
                             uptime.toSecondsPart()),
                     (row.isCoordinator() ? "coordinator" : "member")
-                            + (row.worker().isLeaving() ? ", leaving" : ""));
+                            + (row.worker().isLeaving() ? ", leaving" : ""),
+                    formatPeer(row.worker().peer()));
         }
         long inputLag = status.tasks().stream()
                 .mapToLong(task -> Math.max(0, task.inputLag()))
                 .sum();
         return String.format(
                 Locale.ROOT,
-                "%s: %d of %d tasks running on %d workers, input lag %,d%s%s%s%nfeature level %d%s%s%n%n%s%n%s",
+                "%s: %d of %d tasks running on %d workers, input lag %,d%s%s%s%nfeature level %d%s%s%s%n%n%s%n%s",
                 status.applicationId(),
                 status.countRunningTasks(),
                 status.tasks().size(),
@@ -47,11 +50,21 @@ final class StatusTable {
                 formatLaggingStandbys(status),
                 status.upgrade().featureLevel(),
                 formatCount(status.countTasksWithoutPartitioner(), "task(s) check no partitioner"),
+                formatCount(
+                        status.workers().stream()
+                                .map(row -> row.worker().peer())
+                                .filter(peer -> peer.address() == null || peer.isBlocked())
+                                .count(),
+                        "worker(s) reachable through Kafka only"),
                 status.upgrade().pendingChanges().stream()
                         .map(change -> System.lineSeparator() + change.replaceAll("\\p{Cntrl}", " "))
                         .collect(Collectors.joining()),
                 workers,
                 formatTasks(status.tasks()) + (status.countStalledTasks() == 0 ? "" : formatStalls(status.tasks())));
+    }
+
+    private static String formatPeer(ClusterStatus.Peer peer) {
+        return peer.formatState() + (peer.address() == null ? "" : " at " + peer.address());
     }
 
     private static String formatLaggingStandbys(StatusView status) {

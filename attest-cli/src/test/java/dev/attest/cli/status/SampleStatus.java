@@ -29,7 +29,8 @@ final class SampleStatus {
                         1,
                         3_725_000,
                         0,
-                        false))
+                        false,
+                        new ClusterStatus.Peer("127.0.0.1:" + (7000 + index), false)))
                 .toList();
         List<ClusterStatus.Task> tasks = IntStream.range(0, TASK_COUNT)
                 .mapToObj(partition -> createTask(partition, workers))

@@ -15,7 +15,7 @@ class StatusFormatTest {
     void showsRebuildProgressAndNoControlCharactersInTheTable() {
         assertThat(StatusTable.formatStatus(status))
                 .startsWith("payments: 2045 of 2048 tasks running on 160 workers")
-                .containsPattern("\nworker-0 +zone-0 +13 +12 +3 +1:02:05 +coordinator\n")
+                .containsPattern("\nworker-0 +zone-0 +13 +12 +3 +1:02:05 +coordinator +open at 127.0.0.1:7000\n")
                 .containsPattern("\n5 +ACQUIRING 40% +worker-5 +5 +worker-6 +REBUILD +no manifest\n")
                 .containsPattern("\n13 +WORKER_DOWN ")
                 .contains(", 2 standby(s) not caught up\n", "worker-22 (STANDBY, lag 5000)")

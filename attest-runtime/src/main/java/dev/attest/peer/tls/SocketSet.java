@@ -1,0 +1,41 @@
+package dev.attest.peer.tls;
+
+import java.net.Socket;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Bounds a number of open sockets by closing the least recently used one. Thread-safe. */
+final class SocketSet implements AutoCloseable {
+    private final Set<Socket> sockets = new LinkedHashSet<>();
+    private int maxCount;
+
+    SocketSet(int maxCount) {
+        this.maxCount = maxCount;
+    }
+
+    /** Adds {@code socket}, or makes it the most recently used one. */
+    synchronized void add(Socket socket) {
+        sockets.remove(socket);
+        sockets.add(socket);
+        evictSockets();
+    }
+
+    synchronized void remove(Socket socket) {
+        sockets.remove(socket);
+    }
+
+    /** Closes every socket, and each one that is added later. */
+    @Override
+    public synchronized void close() {
+        maxCount = 0;
+        evictSockets();
+    }
+
+    private void evictSockets() {
+        while (sockets.size() > maxCount) {
+            Socket oldest = sockets.iterator().next();
+            sockets.remove(oldest);
+            PeerConnection.closeSocket(oldest);
+        }
+    }
+}
