@@ -5,6 +5,7 @@ import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.Identities;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import java.util.Comparator;
@@ -83,6 +84,7 @@ public final class Repin {
         }
         if (pinned.isEmpty()) {
             fenceAllSessions(log);
+            restoreFeatureLevel(log, lastCommits);
         }
         Map<String, UUID> formerIds = getFormerIds(pinned, actual);
         boolean isSameCluster = !pinned.isEmpty()
@@ -185,6 +187,24 @@ public final class Repin {
                     partition,
                     parent,
                     FormerPositions.markPositions(log, parent.progress(), formerIds::get, isSameCluster));
+        }
+    }
+
+    /** The level must never decrease. A leader heartbeat of version 2 would outrank every later one of version 1. */
+    private static void restoreFeatureLevel(DamagedLog log, List<Optional<CommitHeader>> lastCommits) {
+        int number = IntStream.concat(
+                        lastCommits.stream()
+                                .flatMap(Optional::stream)
+                                .mapToInt(last -> last.getVersion().getNumber()),
+                        log.getControl().getRecentBeacons().stream()
+                                .mapToInt(beacon -> beacon.value().payload()[0]))
+                .max()
+                .orElse(0);
+        if (number > log.getControl().getFeatureLevel().getNumber()) {
+            ControlRecord level = new ControlRecord.Level(FeatureLevel.fromNumber(number));
+            log.applyChange(
+                    "restore feature level " + number,
+                    () -> log.readBack(log.getControlWriter().append(level)));
         }
     }
 

@@ -7,10 +7,21 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the simulation with each kind of log damage, and the runbook's steps after it. */
 class RunbookTest {
     private static final int SEED_COUNT = 3;
+
+    /** In these runs the old coordinator writes version 2 records to the new control topic. */
+    @ParameterizedTest
+    @ValueSource(longs = {501, 502, 503})
+    void repinRestoresTheFeatureLevelOfALostControlTopic(long seed) {
+        assertThat(new Simulation(seed, LogDamage.RECREATED_CONTROL_TOPIC, null)
+                        .run()
+                        .getCounts())
+                .containsKey("final rebuild");
+    }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ADDED_INPUT_PARTITION")
