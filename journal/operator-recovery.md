@@ -8,7 +8,7 @@
 | Recovery modes as worker settings | A forgotten setting turns the next halt into silent loss |
 | **An offline command that acts as an ordinary session** | Chosen. The workers have no recovery code. A forgotten step ends in another halt |
 
-- The command claims, fences and passes a barrier through the workers' own `Lease`. It sees the control topic through a view in which a published halt places the task with the operator, so it cannot touch a task that is not halted, and the other tasks keep running.
+- The command claims, fences and passes a barrier through the workers' own `SessionClaim`. It sees the control topic through a view in which a published halt places the task with the operator, so it cannot touch a task that is not halted, and the other tasks keep running.
 - `reseed` does not clear the halt, and skips a disk that is not ahead of the log. In the first sketch it cleared the halt, so the first disk won, even an outdated standby's. Now the order of the disks does not matter.
 - `reseed` first replays the log onto a disk that the log continues. Without that, a disk whose checkpoint trails its last commit would move the input positions back and repeat results.
 - `repin` moves the positions of a recreated input to its start. An old position inside the new topic's range would skip records silently. It replaces the identity last, so an interrupted run can be repeated.
