@@ -67,7 +67,7 @@ class RefusedOutputIT {
                             List.of());
                 })
                 .build();
-        try (RunningWorker unused = startWorker(defect, application)) {
+        try (RunningWorker unused = startWorker(defect, application, "compact")) {
             sendRecord(input.name(), 0, "a", "before");
             sendRecord(input.name(), 0, "a", defect);
             await().atMost(TIMEOUT)
@@ -81,9 +81,9 @@ class RefusedOutputIT {
     }
 
     @Test
-    void paymentWithoutAKeyIsRejectedOnACompactedOutput() {
+    void paymentWithoutAKeyIsRejected() {
         Application payments = Payments.createApplication("payments-input", "payments-output", Duration.ofDays(7));
-        try (RunningWorker unused = startWorker("payments", payments)) {
+        try (RunningWorker unused = startWorker("payments", payments, "delete")) {
             sendRecord("payments-input", 0, null, "{}");
             sendRecord("payments-input", 0, "m", "{\"payment_id\":\"p\",\"amount_minor\":1,\"currency\":\"EUR\"}");
             await().atMost(TIMEOUT)
@@ -94,10 +94,11 @@ class RefusedOutputIT {
         }
     }
 
-    /** Runs two tasks on one thread, with a compacted output. */
-    private RunningWorker startWorker(String applicationId, Application application) {
+    /** Runs two tasks on one thread. */
+    private RunningWorker startWorker(String applicationId, Application application, String outputCleanupPolicy) {
         cluster.createTopic(applicationId + "-input", 2);
-        ClusterAdmin.createTopic(cluster.getAdmin(), applicationId + "-output", 2, Map.of("cleanup.policy", "compact"));
+        ClusterAdmin.createTopic(
+                cluster.getAdmin(), applicationId + "-output", 2, Map.of("cleanup.policy", outputCleanupPolicy));
         AttestConfig config = AttestConfig.of(Map.of(
                 "bootstrap.servers",
                 cluster.getBootstrapServers(),
