@@ -32,7 +32,9 @@ public final class HangingPayments {
                         payments.stores(),
                         payments.timers(),
                         payments.windows(),
-                        payments.deadLetterTopic()),
+                        payments.deadLetterTopic(),
+                        payments.allowsDryRuns(),
+                        payments.partitionCheck()),
                 config);
     }
 
