@@ -76,7 +76,7 @@ class UnreplicatedCoordinatorIT {
         fixture = new KafkaFixture(proxied.cluster().getBootstrapServers());
         getResult(admin.createTopics(Stream.of(fixture.getInput(0), fixture.getOutput(0), fixture.getChangelog(0))
                         .map(partition -> new NewTopic(partition.topic(), Map.of(0, List.of(0, 1)))
-                                .configs(Map.of("retention.ms", "-1")))
+                                .configs(Map.of("retention.ms", "-1", "message.timestamp.type", "LogAppendTime")))
                         .toList())
                 .all());
         electCoordinator(0);
