@@ -122,11 +122,11 @@ class SkippedMarkerIT {
                         new TopicPartition("__transaction_state", 0),
                         Optional.of(new NewPartitionReassignment(HEALTHY))))
                 .all());
-        Map<String, String> unlimitedRetention = Map.of("retention.ms", "-1");
+        Map<String, String> changelogSettings = Map.of("retention.ms", "-1", "message.timestamp.type", "LogAppendTime");
         getResult(admin.createTopics(List.of(
                         defineTopic(fixture.getInput(0).topic(), HEALTHY),
                         defineTopic(fixture.getOutput(0).topic(), FAILING),
-                        defineTopic(fixture.topics.getChangelog(), HEALTHY).configs(unlimitedRetention)))
+                        defineTopic(fixture.topics.getChangelog(), HEALTHY).configs(changelogSettings)))
                 .all());
         fixture.waitUntil(() ->
                 getResult(admin.listPartitionReassignments().reassignments()).isEmpty());
