@@ -1,13 +1,18 @@
 package dev.attest;
 
 import dev.attest.api.CommittedState;
+import dev.attest.api.QueryException;
+import dev.attest.api.QueryResult;
+import dev.attest.api.QuerySpec;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerStatus;
 import dev.attest.worker.WorkerThreads;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A worker that {@link Attest#start} has started. Thread-safe. */
 public final class RunningWorker implements AutoCloseable {
@@ -33,6 +38,33 @@ public final class RunningWorker implements AutoCloseable {
     public <T> CompletableFuture<T> readCommitted(int partition, Function<CommittedState, T> function) {
         return worker.readCommitted(
                 partition, (reader, commit) -> program.readCommittedState(reader, commit, function));
+    }
+
+    /**
+     * Returns the answer of each task that has state for {@code key}, on whichever worker it runs: normally one, or none.
+     * Each reflects every commit that was visible in its changelog before this call. The result completes on a thread of
+     * the worker, which must not be blocked, and fails with {@link QueryException} if a task gives no answer within 5 s.
+     */
+    public <K, V> CompletableFuture<List<QueryResult<V>>> runQuery(QuerySpec<K, V> query, K key) {
+        return routeQuery(query, key, null);
+    }
+
+    /** Like {@link #runQuery(QuerySpec, Object)}, but asks only the task of {@code partition}. */
+    public <K, V> CompletableFuture<List<QueryResult<V>>> runQuery(QuerySpec<K, V> query, K key, int partition) {
+        return routeQuery(query, key, partition);
+    }
+
+    private <K, V> CompletableFuture<List<QueryResult<V>>> routeQuery(
+            QuerySpec<K, V> query, K key, @Nullable Integer partition) {
+        return worker.runQuery(query.name(), query.keySerde().serializer().serialize(query.name(), key), partition)
+                .thenApply(answers -> answers.stream()
+                        .filter(answer -> answer.value() != null)
+                        .map(answer -> new QueryResult<>(
+                                answer.partition(),
+                                answer.commitSequence(),
+                                answer.inputOffsets(),
+                                query.valueSerde().deserializer().deserialize(query.name(), answer.value())))
+                        .toList());
     }
 
     /** Returns a future that completes once the worker has stopped and released its resources. */

@@ -6,6 +6,7 @@ import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
+import dev.attest.api.QuerySpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,13 @@ public final class Payments {
     /** Encoded {@link Total}s, and the entry of {@link OpenImports}. */
     static final KeyValueSpec<byte[], byte[]> IMPORTED_TOTALS =
             KeyValueSpec.of("imported-totals", Serdes.ByteArray(), Serdes.ByteArray());
+
+    /** A merchant's totals by currency. */
+    public static final QuerySpec<String, SortedMap<String, Total>> TOTALS_QUERY =
+            new QuerySpec<>("totals", Serdes.String(), TotalsSerde.INSTANCE, (state, merchant) -> {
+                SortedMap<String, Total> totals = readTotals(state, merchant);
+                return totals.isEmpty() ? null : totals;
+            });
 
     private Payments() {}
 
@@ -51,6 +59,7 @@ public final class Payments {
                 .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
                 .addInput(IMPORTS, InputMode.PRIORITY, task -> new ImportProcessor(task, seenIds, partitioner))
                 .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant)
+                .addQuery(TOTALS_QUERY)
                 .allowDryRuns()
                 .build();
     }

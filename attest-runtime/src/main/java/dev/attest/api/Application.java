@@ -24,9 +24,10 @@ public record Application(
         List<WindowBinding<?, ?>> windows,
         @Nullable String deadLetterTopic,
         boolean allowsDryRuns,
-        @Nullable PartitionCheckBinding<?> partitionCheck) {
+        @Nullable PartitionCheckBinding<?> partitionCheck,
+        List<QuerySpec<?, ?>> queries) {
 
-    /** Describes an application without a {@link PartitionCheck}. */
+    /** Describes an application without a {@link PartitionCheck} or queries. */
     public Application(
             List<InputBinding<?, ?>> inputs,
             List<OutputBinding> outputs,
@@ -35,7 +36,7 @@ public record Application(
             List<WindowBinding<?, ?>> windows,
             @Nullable String deadLetterTopic,
             boolean allowsDryRuns) {
-        this(inputs, outputs, stores, timers, windows, deadLetterTopic, allowsDryRuns, null);
+        this(inputs, outputs, stores, timers, windows, deadLetterTopic, allowsDryRuns, null, List.of());
     }
 
     /** Describes an application without dry runs. */

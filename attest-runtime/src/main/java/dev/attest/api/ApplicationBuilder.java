@@ -17,6 +17,7 @@ public final class ApplicationBuilder {
     private final List<StoreSpec> stores = new ArrayList<>();
     private final List<Application.TimerBinding<?>> timers = new ArrayList<>();
     private final List<Application.WindowBinding<?, ?>> windows = new ArrayList<>();
+    private final List<QuerySpec<?, ?>> queries = new ArrayList<>();
     private final Set<String> declarations = new HashSet<>();
     private @Nullable String deadLetterTopic;
     private @Nullable String inputWithoutMode;
@@ -135,6 +136,13 @@ public final class ApplicationBuilder {
         return this;
     }
 
+    /** Adds a query for {@link dev.attest.RunningWorker#runQuery}. */
+    public ApplicationBuilder addQuery(QuerySpec<?, ?> spec) {
+        addDeclaration("query " + spec.name());
+        queries.add(spec);
+        return this;
+    }
+
     /**
      * Returns the application.
      *
@@ -169,7 +177,8 @@ public final class ApplicationBuilder {
                 List.copyOf(windows),
                 deadLetterTopic,
                 allowsDryRuns,
-                partitionCheck);
+                partitionCheck,
+                List.copyOf(queries));
     }
 
     private void addDeclaration(String role, Topic<?, ?> topic) {

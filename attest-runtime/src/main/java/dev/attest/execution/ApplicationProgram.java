@@ -6,6 +6,7 @@ import dev.attest.log.Topics;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.Program;
+import dev.attest.program.TaskAnswer;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
@@ -76,6 +77,15 @@ public final class ApplicationProgram implements Program {
     @Override
     public Execution startExecution(ExecutionContext context) {
         return new TaskExecution(application, topics, stores, context);
+    }
+
+    @Override
+    public TaskAnswer answerQuery(
+            String name, byte[] key, int partition, int taskCount, StateReader state, @Nullable CommitPoint commit) {
+        return readCommittedState(
+                state,
+                commit,
+                view -> new QueryEvaluator(application, partition, taskCount).answerQuery(name, key, view, commit));
     }
 
     @Override

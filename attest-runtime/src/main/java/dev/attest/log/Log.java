@@ -43,6 +43,9 @@ public interface Log extends AutoCloseable {
     /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
 
+    /** Returns the last stable offset, as the leader reports it after the call began. */
+    CompletableFuture<Long> getStableOffset(TopicPartition partition);
+
     /** Moves the log start of {@code partition} up to {@code offset}. */
     CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset);
 

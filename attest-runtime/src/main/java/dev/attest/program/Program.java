@@ -1,9 +1,12 @@
 package dev.attest.program;
 
 import dev.attest.log.Topics;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An application's topics, stores and processing logic. Thread-safe. */
 public interface Program {
@@ -16,6 +19,10 @@ public interface Program {
 
     /** Starts one task on verified state. Calls no user code. */
     Execution startExecution(ExecutionContext context);
+
+    /** Runs the query {@code name} on {@code state}, which is at {@code commit}, or empty if that is null. */
+    TaskAnswer answerQuery(
+            String name, byte[] key, int partition, int taskCount, StateReader state, @Nullable CommitPoint commit);
 
     /** Returns whether user code may run on unverified state, with its effects discarded. */
     boolean allowsDryRuns();

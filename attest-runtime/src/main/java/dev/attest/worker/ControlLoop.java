@@ -17,6 +17,8 @@ import dev.attest.placement.PlacementActor;
 import dev.attest.program.Program;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
+import dev.attest.query.CommittedReader;
+import dev.attest.query.QueryRouter;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
@@ -50,6 +52,7 @@ final class ControlLoop extends Loop {
     private final RandomGenerator random;
     private final List<TaskLoop> taskLoops;
     private final TaskDispatcher dispatcher;
+    private final QueryRouter queries;
     private volatile boolean isLeaving;
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
@@ -61,7 +64,7 @@ final class ControlLoop extends Loop {
     private long nextBalanceMs = Long.MIN_VALUE;
     private long nextWatchMs = Long.MIN_VALUE;
 
-    ControlLoop(WorkerSettings settings, Program program, WorkerEnvironment environment) {
+    ControlLoop(WorkerSettings settings, Program program, WorkerEnvironment environment, CommittedReader tasks) {
         super(environment.clock());
         Log log = environment.log();
         TopicPartition controlPartition = program.getTopics().getControl();
@@ -101,6 +104,7 @@ final class ControlLoop extends Loop {
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())
                 .toList();
+        queries = new QueryRouter(context, tasks, this);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
     }
 
@@ -110,6 +114,10 @@ final class ControlLoop extends Loop {
 
     TaskDispatcher getDispatcher() {
         return dispatcher;
+    }
+
+    QueryRouter getQueries() {
+        return queries;
     }
 
     WorkerId getWorkerId() {
@@ -192,6 +200,7 @@ final class ControlLoop extends Loop {
                 upgrades.poll(placement::listLiveWorkers);
             }
         }
+        queries.poll();
         if (isLeaving) {
             advanceShutdown();
         } else if (taskLoops.size() > 1 && hasReached(nextBalanceMs)) {

@@ -2,6 +2,8 @@ package dev.attest.worker;
 
 import dev.attest.control.WorkerId;
 import dev.attest.program.Program;
+import dev.attest.program.TaskAnswer;
+import dev.attest.query.QueryRouter;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitPoint;
@@ -20,7 +22,9 @@ public final class Worker {
     private final List<Loop> actors;
 
     public Worker(WorkerSettings settings, Program program, WorkerEnvironment environment) {
-        control = new ControlLoop(settings, program, environment);
+        control = new ControlLoop(settings, program, environment, this::readCommitted);
+        var unusedClose = control.getTermination()
+                .whenComplete((result, failure) -> control.getQueries().close());
         actors = Stream.<Loop>concat(Stream.of(control), control.getTaskLoops().stream())
                 .toList();
         for (TaskLoop loop : control.getTaskLoops()) {
@@ -71,6 +75,11 @@ public final class Worker {
             result.completeExceptionally(CommittedReads.createRefusal(partition, PhaseName.CLOSED));
         }
         return result;
+    }
+
+    /** See {@link QueryRouter#runQuery}. */
+    public CompletableFuture<List<TaskAnswer>> runQuery(String name, byte[] key, @Nullable Integer partition) {
+        return control.getQueries().runQuery(name, key, partition);
     }
 
     /** Closes the stores that an abnormal termination left open. Requires that no loop is in a step or gets another. */

@@ -1,13 +1,13 @@
 package dev.attest.cli.state;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.attest.api.CommittedState;
+import dev.attest.api.QueryResult;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
+import dev.attest.cli.TotalsJson;
 import dev.attest.config.AttestConfig;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.kafka.KafkaLog;
@@ -18,9 +18,8 @@ import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.engine.KeyValueReplay;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import org.apache.kafka.common.utils.Utils;
@@ -33,7 +32,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "get",
         description =
-                "Prints one merchant's committed totals as JSON, from the changelog. Exits with 1 if it has none.")
+                "Prints one merchant's committed totals as JSON, from the changelog or from a worker. Exits with 1 if it has none.")
 public final class GetCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -48,11 +47,22 @@ public final class GetCommand implements Callable<Integer> {
     @Option(names = "--search", description = "Tries every partition, for merchants that another partitioner placed.")
     boolean isSearch;
 
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            description = "Asks the query port of any worker, as in http://127.0.0.1:8080, instead of Kafka.")
+    @Nullable
+    URI url;
+
     @Parameters(paramLabel = "MERCHANT")
     String merchant = "";
 
     @Override
     public Integer call() throws IOException {
+        if (url != null) {
+            System.out.println(new TotalsClient(url).fetchTotals(merchant, givenPartition));
+            return Main.SUCCESS;
+        }
         AttestConfig config = connection.createReachableConfig();
         ApplicationProgram program =
                 new ApplicationProgram(new JobOptions().createApplication(), config.getApplicationId());
@@ -68,7 +78,9 @@ public final class GetCommand implements Callable<Integer> {
                 CommittedState state = program.openCommittedState(replay, replay.getLastCommit());
                 SortedMap<String, Total> totals = Payments.readTotals(state, merchant);
                 if (!totals.isEmpty()) {
-                    printTotals(partition, state, totals);
+                    System.out.println(TotalsJson.formatTotals(
+                            merchant,
+                            new QueryResult<>(partition, state.getCommitSequence(), state.getInputOffsets(), totals)));
                     return Main.SUCCESS;
                 }
             }
@@ -105,30 +117,5 @@ public final class GetCommand implements Callable<Integer> {
             });
         }
         return replay;
-    }
-
-    private void printTotals(int partition, CommittedState state, SortedMap<String, Total> totals) throws IOException {
-        StringWriter text = new StringWriter();
-        try (JsonGenerator json = new JsonFactory().createGenerator(text)) {
-            json.setHighestNonEscapedChar(126);
-            json.writeStartObject();
-            json.writeStringField("merchant", merchant);
-            json.writeArrayFieldStart("totals");
-            for (Map.Entry<String, Total> total : totals.entrySet()) {
-                json.writeStartObject();
-                json.writeStringField("currency", total.getKey());
-                json.writeNumberField("total_minor", total.getValue().totalMinor());
-                json.writeNumberField("payment_count", total.getValue().paymentCount());
-                json.writeEndObject();
-            }
-            json.writeEndArray();
-            json.writeNumberField("partition", partition);
-            json.writeNumberField("commit", state.getCommitSequence());
-            json.writeObjectFieldStart("next_input_offsets");
-            for (Map.Entry<String, Long> input : state.getInputOffsets().entrySet()) {
-                json.writeNumberField(input.getKey(), input.getValue());
-            }
-        }
-        System.out.println(text);
     }
 }

@@ -31,6 +31,8 @@ public final class PaymentsCommand implements Callable<Integer> {
     private static final String STANDBY_REPLICAS = "--standby-replicas";
     private static final String NAME = "--name";
     private static final String ZONE = "--zone";
+    private static final String QUERY_PORT = "--query-port";
+    private static final String QUERY_HOST = "--query-host";
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -64,6 +66,19 @@ public final class PaymentsCommand implements Callable<Integer> {
     @Mixin
     HttpOptions http = new HttpOptions();
 
+    @Option(
+            names = QUERY_PORT,
+            paramLabel = "PORT",
+            description = "Serves /totals?merchant=ID, without authentication. Default: no port is opened.")
+    @Nullable
+    Integer queryPort;
+
+    @Option(
+            names = QUERY_HOST,
+            paramLabel = "HOST",
+            description = "The address that the query port binds. Default: ${DEFAULT-VALUE}.")
+    String queryHost = "127.0.0.1";
+
     /**
      * Parses the arguments after the command's name without picocli, whose start delays a restart (journal/start-up.md).
      * Returns null unless they are distinct options with valid values, so that picocli gives the help and every error.
@@ -95,6 +110,8 @@ public final class PaymentsCommand implements Callable<Integer> {
             case STANDBY_REPLICAS -> standbyCount = Integer.valueOf(value);
             case NAME -> workerName = value;
             case ZONE -> zone = value;
+            case QUERY_PORT -> queryPort = Integer.valueOf(value);
+            case QUERY_HOST -> queryHost = value;
             default -> {
                 return connection.setOption(name, value) || job.setOption(name, value) || http.setOption(name, value);
             }
@@ -106,9 +123,13 @@ public final class PaymentsCommand implements Callable<Integer> {
     public Integer call() {
         AttestConfig config = createConfig();
         HttpEndpoints endpoints = http.bindEndpoints();
+        HttpEndpoints queries = queryPort == null ? null : new HttpEndpoints(queryHost, queryPort);
         RunningWorker worker = endpoints == null
                 ? Attest.start(job.createApplication(), config)
                 : MonitoredWorker.startWorker(job.createApplication(), config, endpoints);
+        if (queries != null) {
+            queries.serveHandlers(Map.of("/totals", new TotalsEndpoint(worker)::handleRequest));
+        }
         // Without halt, the JVM would exit with code 143 after SIGTERM.
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopWorker(worker))));

@@ -16,6 +16,7 @@ enum Fault {
     THREAD_PAUSE(3, true, (faults, machine) -> faults.processes().pauseThread(machine)),
     PAUSE_AFTER_TRANSITION(3, true, (faults, machine) -> faults.processes().pauseAfterTransition(machine)),
     STATE_READ(1, true, (faults, machine) -> faults.processes().readCommitted(machine)),
+    QUERIES(3, false, (faults, machine) -> faults.queries().sendQueries()),
     CLOCK_JUMP(1, true, (faults, machine) -> faults.processes().jumpClock(machine)),
     NETWORK_PARTITION(3, true, (faults, machine) -> faults.network().partitionWorker(machine)),
     PARTIAL_PARTITION(8, true, (faults, machine) -> faults.network().blockRoutes(machine)),
@@ -39,7 +40,12 @@ enum Fault {
     FAILING_PROCESSOR(1, true, (faults, machine) -> faults.operator().deployFailingProcessor());
 
     /** The injectors of one simulation. */
-    record Injectors(ProcessFaults processes, NetworkFaults network, DiskFaults disks, OperatorFaults operator) {}
+    record Injectors(
+            ProcessFaults processes,
+            NetworkFaults network,
+            DiskFaults disks,
+            OperatorFaults operator,
+            QueryLoad queries) {}
 
     private final int weight;
     private final boolean keepsEvidence;

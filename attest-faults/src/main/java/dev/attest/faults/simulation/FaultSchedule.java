@@ -30,7 +30,8 @@ final class FaultSchedule {
                 new ProcessFaults(environment, fleet, this),
                 new NetworkFaults(environment, fleet, this),
                 new DiskFaults(environment, fleet, this),
-                new OperatorFaults(environment, fleet, this));
+                new OperatorFaults(environment, fleet, this),
+                new QueryLoad(environment, fleet));
         if (faults.contains(Fault.UNSAFE_SETTING) && scheduler.drawChance(0.3)) {
             // A wrong setting is most likely at the first start.
             injectors.operator().makeSettingUnsafe();

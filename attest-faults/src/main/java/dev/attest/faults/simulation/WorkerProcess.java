@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.StateDirectories;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +141,12 @@ final class WorkerProcess {
                 return true;
             });
         }
+    }
+
+    CompletableFuture<List<TaskAnswer>> runQuery(String queryName, byte[] key, int partition) {
+        return worker == null || pauseCount > 0
+                ? new CompletableFuture<>()
+                : worker.runQuery(queryName, key, partition);
     }
 
     void requestStop() {

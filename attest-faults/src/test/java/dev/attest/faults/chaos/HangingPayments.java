@@ -34,7 +34,8 @@ public final class HangingPayments {
                         payments.windows(),
                         payments.deadLetterTopic(),
                         payments.allowsDryRuns(),
-                        payments.partitionCheck()),
+                        payments.partitionCheck(),
+                        payments.queries()),
                 config);
     }
 

@@ -47,6 +47,7 @@ class SimulationTest {
                 "feature level raised after commits",
                 "feature level raised before any commit",
                 "reads of committed state",
+                "query answered",
                 "session ended",
                 "worker stopped"));
         TRANSITIONS.forEach(

@@ -191,6 +191,13 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Long> getStableOffset(TopicPartition partition) {
+        return Futures.translateFailure(
+                "find the last stable offset of " + partition,
+                () -> OffsetLookup.LAST_STABLE.getOffset(requests, partition));
+    }
+
+    @Override
     public CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset) {
         return Futures.translateFailure(
                 "delete the records of " + partition + " before offset " + offset,

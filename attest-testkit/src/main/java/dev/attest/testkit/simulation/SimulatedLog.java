@@ -148,6 +148,14 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Long> getStableOffset(TopicPartition partition) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, SimulatedPartition::getLastStableOffset));
+    }
+
+    @Override
     public CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset) {
         SimulatedConnection.Handler<Long> handler = createLeaderHandler(partition, leader -> {
             leader.deleteBefore(offset);

@@ -1,0 +1,187 @@
+package dev.attest.faults.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Partitioner;
+import dev.attest.faults.process.CommandResult;
+import dev.attest.faults.process.PaymentsJob;
+import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.FreePorts;
+import dev.attest.harness.load.Workload;
+import dev.attest.harness.proxy.ProxyRule;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every worker gives a merchant's current totals or an error. */
+class QueryIT {
+    private static final int PARTITION_COUNT = 6;
+    private static final int MERCHANT_COUNT = 300;
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static ProxiedCluster brokers;
+
+    private final HttpClient http = HttpClient.newHttpClient();
+    private final List<String> urls = new ArrayList<>();
+    private final List<ChildProcess> workers = new ArrayList<>();
+    private int paymentCount;
+
+    @AutoClose
+    private final KafkaProducer<String, String> producer = new KafkaProducer<>(
+            Map.of("bootstrap.servers", brokers.cluster().getBootstrapServers()),
+            new StringSerializer(),
+            new StringSerializer());
+
+    @BeforeAll
+    static void startBroker() {
+        brokers = ProxiedCluster.start(directory, 1, BrokerOptions.createForTests());
+    }
+
+    @Test
+    void everyWorkerFindsAMerchantWhereverItsProducerPutIt() {
+        try (PaymentsJob job = startJob("routing")) {
+            int foreignPartition = (selectPartition("pinned") + 1) % PARTITION_COUNT;
+            sendPayment(job, "pinned", foreignPartition);
+            sendPayment(job, "split", selectPartition("split"));
+            sendPayment(job, "split", (selectPartition("split") + 1) % PARTITION_COUNT);
+            sendPayment(job, "a b&c", selectPartition("a b&c"));
+            for (int index = 0; index < MERCHANT_COUNT; index++) {
+                sendPayment(job, "shop-" + index, selectPartition("shop-" + index));
+            }
+            producer.flush();
+            // The checker would report the split merchant.
+            for (int index = 0; index < MERCHANT_COUNT; index++) {
+                String parameters = "merchant=shop-" + index;
+                ClusterAdmin.waitUntil(
+                        parameters, () -> sendRequest(0, parameters).startsWith("200"));
+            }
+
+            for (int worker = 0; worker < urls.size(); worker++) {
+                for (int index = 0; index < MERCHANT_COUNT; index++) {
+                    assertThat(waitForAnswer(worker, "merchant=shop-" + index)).contains(formatTotal(1));
+                }
+                assertThat(waitForAnswer(worker, "merchant=pinned"))
+                        .contains(formatTotal(1), "\"partition\":" + foreignPartition);
+                assertThat(waitForAnswer(worker, "merchant=split")).startsWith("409");
+                assertThat(waitForAnswer(worker, "merchant=split&partition=" + selectPartition("split")))
+                        .contains(formatTotal(1));
+                assertThat(waitForAnswer(worker, "merchant=unknown")).startsWith("404");
+            }
+            for (String invalid : List.of("", "merchant=a&merchant=b", "merchant=a&partition=6", "merchant=a&x=1")) {
+                assertThat(sendRequest(0, invalid)).startsWith("400");
+            }
+            assertThat(CommandResult.runAttest("get", "--url=" + urls.get(1), "a b&c")
+                            .output())
+                    .contains(formatTotal(1))
+                    .isEqualTo(job.runCommand("get", "--search", "a b&c").output());
+        }
+    }
+
+    @Test
+    void replacedOwnerNeverAnswersFromItsOldState() {
+        try (PaymentsJob job = startJob("replaced")) {
+            commitPayment(job);
+            int owner = findOwner(job);
+            assertThat(waitForAnswer(owner, "merchant=shop")).contains(formatTotal(1));
+
+            // The owner can neither send heartbeats nor read of its replacement, but still reaches its peers.
+            try (ProxyRule unused = brokers.proxy()
+                    .addRule(
+                            ProxyRule.Action.HOLD_REQUEST,
+                            request -> request.isFrom(PaymentsJob.getWorkerName(owner)))) {
+                commitPayment(job);
+                assertThat(sendRequest(owner, "merchant=shop&partition=0")).startsWith("503");
+                assertThat(waitForAnswer((owner + 1) % urls.size(), "merchant=shop"))
+                        .contains(formatTotal(2));
+            }
+            assertThat(waitForAnswer(owner, "merchant=shop")).contains(formatTotal(2));
+
+            int pausedOwner = findOwner(job);
+            workers.get(pausedOwner).pause();
+            commitPayment(job);
+            workers.get(pausedOwner).resume();
+            assertThat(waitForAnswer(pausedOwner, "merchant=shop&partition=0")).contains(formatTotal(3));
+        }
+    }
+
+    private PaymentsJob startJob(String applicationId) {
+        PaymentsJob job = new PaymentsJob(
+                brokers.cluster(), directory, applicationId, PARTITION_COUNT, Duration.ofDays(7), Workload.DEFAULT);
+        while (workers.size() < 3) {
+            int port = FreePorts.choosePort();
+            urls.add("http://127.0.0.1:" + port);
+            workers.add(job.startWorker("--query-port=" + port));
+        }
+        job.waitForRunningTasks(status ->
+                status.workers().stream().filter(row -> row.runningCount() > 0).count() == workers.size());
+        return job;
+    }
+
+    private static int findOwner(PaymentsJob job) {
+        return Integer.parseInt(
+                job.waitForRunningTasks(status -> true).tasks().get(0).worker().replace("worker-", ""));
+    }
+
+    private static int selectPartition(String merchant) {
+        return Partitioner.CRC32.selectPartition(merchant.getBytes(StandardCharsets.UTF_8), PARTITION_COUNT);
+    }
+
+    private void commitPayment(PaymentsJob job) {
+        sendPayment(job, "shop", 0);
+        producer.flush();
+        job.checkResults();
+    }
+
+    private void sendPayment(PaymentsJob job, String merchant, int partition) {
+        String value = "{\"payment_id\":\"p-" + paymentCount++ + "\",\"amount_minor\":100,\"currency\":\"EUR\"}";
+        var unused = producer.send(new ProducerRecord<>(job.getInputTopic(), partition, merchant, value));
+    }
+
+    private static String formatTotal(int count) {
+        return "\"total_minor\":" + 100 * count + ",\"payment_count\":" + count + "}";
+    }
+
+    /** Returns the first response that is not 503. */
+    private String waitForAnswer(int worker, String parameters) {
+        AtomicReference<String> response = new AtomicReference<>();
+        ClusterAdmin.waitUntil("an answer to " + parameters, () -> {
+            response.set(sendRequest(worker, parameters));
+            return !response.get().startsWith("503");
+        });
+        return response.get();
+    }
+
+    /** Returns the status code and the body. */
+    private String sendRequest(int worker, String parameters) {
+        try {
+            HttpResponse<String> response = http.send(
+                    HttpRequest.newBuilder(URI.create(urls.get(worker) + "/totals?" + parameters))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+            return response.statusCode() + " " + response.body();
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

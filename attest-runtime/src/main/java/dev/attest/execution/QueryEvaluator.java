@@ -1,0 +1,45 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.CommittedState;
+import dev.attest.api.Partitioner;
+import dev.attest.api.QuerySpec;
+import dev.attest.program.TaskAnswer;
+import dev.attest.store.CommitPoint;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an application's queries on the committed state of one task. */
+record QueryEvaluator(Application application, int partition, int taskCount) {
+    TaskAnswer answerQuery(String name, byte[] key, CommittedState state, @Nullable CommitPoint commit) {
+        QuerySpec<?, ?> query = application.queries().stream()
+                .filter(spec -> spec.name().equals(name))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the owner of task " + partition + " has no query " + name));
+        return new TaskAnswer(
+                partition,
+                state.getCommitSequence(),
+                state.getInputOffsets(),
+                findPartitioner(commit),
+                computeValue(query, key, state));
+    }
+
+    private static <K, V> byte @Nullable [] computeValue(QuerySpec<K, V> query, byte[] key, CommittedState state) {
+        V value = query.function().apply(state, query.keySerde().deserializer().deserialize(query.name(), key.clone()));
+        return value == null ? null : query.valueSerde().serializer().serialize(query.name(), value);
+    }
+
+    private Partitioner findPartitioner(@Nullable CommitPoint commit) {
+        Application.PartitionCheckBinding<?> check = application.partitionCheck();
+        if (check == null || taskCount == 1) {
+            return Partitioner.ANY;
+        }
+        var evidence = new PartitionerEvidence(StatePartitionCheck.ATTRIBUTE_NAME, partition, taskCount);
+        if (commit != null && !evidence.loadAttribute(commit.header().progress().attributes())) {
+            return Partitioner.ANY;
+        }
+        Partitioner enforced =
+                check.partitioner() == Partitioner.LEARNED ? evidence.getPartitioner() : check.partitioner();
+        return enforced != null && evidence.agreesWith(enforced) ? enforced : Partitioner.ANY;
+    }
+}

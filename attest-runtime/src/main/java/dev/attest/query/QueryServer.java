@@ -1,0 +1,92 @@
+package dev.attest.query;
+
+import dev.attest.api.QueryException;
+import dev.attest.program.TaskAnswer;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.CommitPoint;
+import dev.attest.task.TaskContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries on this worker's tasks, never from state that the changelog has left behind. */
+final class QueryServer {
+    static final long TIMEOUT_MS = 1_000;
+    private static final int MAX_PENDING_COUNT = 1_024;
+
+    /** A worker that is cut off together with a changelog's leader stops answering before that leader is replaced. */
+    private static final long CONTROL_TIMEOUT_MS = 1_500;
+
+    private record Read(TaskAnswer answer, @Nullable CommitPoint commit) {}
+
+    private final TaskContext context;
+    private final CommittedReader tasks;
+    private final FreshnessCheck freshness;
+    private final QueryTimer timer;
+    private long controlPosition;
+    private volatile long controlDeadlineMs = Long.MIN_VALUE;
+
+    QueryServer(TaskContext context, CommittedReader tasks, Scheduling scheduling) {
+        this.context = context;
+        this.tasks = tasks;
+        freshness =
+                new FreshnessCheck(context.log(), context.program().getTopics().getChangelog(), scheduling);
+        timer = new QueryTimer(context.clock(), TIMEOUT_MS, MAX_PENDING_COUNT);
+    }
+
+    /** Thread-safe. */
+    CompletableFuture<List<TaskAnswer>> answerRequest(QueryRequest request) {
+        CompletableFuture<List<TaskAnswer>> result = new CompletableFuture<>();
+        if (context.clock().getMonotonicMs() > controlDeadlineMs) {
+            result.completeExceptionally(
+                    new QueryException("the owner has read no control record for " + CONTROL_TIMEOUT_MS + " ms"));
+        } else if (timer.admitResult(result, () -> "the owner cannot confirm its state against the changelog")) {
+            List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream()
+                    .map(partition -> context.log()
+                            .getStableOffset(new TopicPartition(
+                                    context.program().getTopics().getChangelog(), partition))
+                            .thenCompose(stableOffset -> readTask(request, partition, stableOffset, result)))
+                    .toList();
+            var unused = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                    .thenApply(done -> result.complete(
+                            answers.stream().map(CompletableFuture::join).toList()))
+                    .exceptionally(result::completeExceptionally);
+        }
+        return result;
+    }
+
+    private CompletableFuture<TaskAnswer> readTask(
+            QueryRequest request, int partition, long stableOffset, CompletableFuture<?> result) {
+        if (result.isDone()) {
+            return CompletableFuture.failedFuture(new QueryException("the query has timed out"));
+        }
+        int taskCount = context.monitor().getChangelog().getPartitionCount();
+        return tasks.readCommitted(
+                        partition,
+                        (state, commit) -> new Read(
+                                context.program()
+                                        .answerQuery(
+                                                request.name(), request.key(), partition, taskCount, state, commit),
+                                commit))
+                .thenCompose(read -> freshness
+                        .isLastCommit(partition, read.commit(), stableOffset)
+                        .thenCompose(isLast -> isLast
+                                ? CompletableFuture.completedFuture(read.answer())
+                                : readTask(request, partition, stableOffset, result)));
+    }
+
+    void poll(Scheduling scheduling) {
+        long position = context.ownership().control().getPosition();
+        if (position != controlPosition) {
+            controlPosition = position;
+            controlDeadlineMs = scheduling.getNowMs() + CONTROL_TIMEOUT_MS;
+        }
+        freshness.poll();
+        timer.poll(scheduling);
+    }
+
+    void close() {
+        timer.close();
+    }
+}
