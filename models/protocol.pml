@@ -7,7 +7,8 @@
  * - Store content is the bit set of the commit records applied to it.
  * - Claims are read one per step, so a tombstone or compaction can race with the reader.
  *   A missed tombstone causes only an extra fence, which the transaction timeout step subsumes.
- * - There is no placement: any session can claim, fence and release at any time.
+ * - There is no placement: any session can claim, fence and release at any time. That covers
+ *   wrong verdicts, and a successor that competes with the coordinator's choice.
  * - Commit markers are written after the commit decision, one partition per step.
  *   A fence can return before they are written.
  * - A fence is one step: the replication of its abort. fence.pml checks the requests behind it.
@@ -71,6 +72,14 @@ byte pending_fence[SLOT_COUNT];
 #define HAS_FENCED (pending_fence[X] == 0)
 #else
 #define HAS_FENCED true
+#endif
+#ifdef BARRIER_BEFORE_READ_BACK
+#define HAS_READ_BACK (cursor[X] + 2 >= own_claim[X])  /* The claim just before its own can be unknown. */
+#else
+#define HAS_READ_BACK (cursor[X] + 1 == own_claim[X])
+#endif
+#ifdef TRUST_STARTED_FENCE
+bool has_started_fence[SESSION_COUNT];
 #endif
 #ifdef DUPLICATE_CLAIM
 byte duplicate_of[MAX_CLAIMS];
@@ -185,12 +194,22 @@ inline run_task_step(s, t) {
   :: d_step { phase[X] == STANDBY && sealed_step[X] == 0 && claim_count < MAX_CLAIMS ->
        claim_session[claim_count] = s; claim_task[claim_count] = t; claim_is_live[claim_count] = true;
        claim_count++; own_claim[X] = claim_count; phase[X] = READING_CLAIMS }
+  /* A successor starts to fence together with its claim, before it has read the claim back. */
+  :: d_step { phase[X] == READING_CLAIMS && cursor[X] == 0 && own_claim[X] > 1 && MUST_FENCE(s, t) ->
+#ifdef TRUST_STARTED_FENCE
+       has_started_fence[claim_session[0]] = true;
+#else
+       fence_session(claim_session[0]);
+#endif
+       skip }
   /* Steps 2 and 3: read earlier claims and fence their sessions. Tombstones follow at any later time. */
   :: d_step { phase[X] == READING_CLAIMS && cursor[X] + 1 < own_claim[X] ->
        if
        :: MUST_FENCE(s, t) ->
 #ifdef NO_FENCE
           skip
+#elif defined(TRUST_STARTED_FENCE)
+          if :: has_started_fence[claim_session[cursor[X]]] :: else -> fence_session(claim_session[cursor[X]]) fi
 #elif defined(TRUST_DESCRIBED_ABORT)
           if :: has_unreplicated_abort[claim_session[cursor[X]]] :: else -> fence_session(claim_session[cursor[X]]) fi
 #else
@@ -211,7 +230,7 @@ inline run_task_step(s, t) {
   :: d_step { phase[X] == READING_CLAIMS && cursor[X] + 1 < own_claim[X] && claim_is_live[cursor[X]] && claim_task[cursor[X]] == t && claim_session[cursor[X]] == s ->
        remove_claim(cursor[X]) }
   /* Step 4: append the barrier; cursor now holds its offset. */
-  :: d_step { phase[X] == READING_CLAIMS && cursor[X] + 1 == own_claim[X] && HAS_FENCED ->
+  :: d_step { phase[X] == READING_CLAIMS && HAS_READ_BACK && HAS_FENCED ->
 #ifdef NO_BARRIER
        find_stable_offset(t); cursor[X] = limit;
 #else

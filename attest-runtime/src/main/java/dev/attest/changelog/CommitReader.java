@@ -64,6 +64,11 @@ public final class CommitReader implements AutoCloseable {
         }
     }
 
+    /** See {@link Cursor#expediteFetches}. */
+    public void expediteFetches() {
+        cursor.expediteFetches();
+    }
+
     public boolean hasPassed(Barrier expected) {
         return hasPassedBarrier && expected.equals(barrier);
     }

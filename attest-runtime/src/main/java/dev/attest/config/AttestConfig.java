@@ -124,14 +124,14 @@ public final class AttestConfig {
                     between(1, 1 << 30),
                     LOW,
                     "Uncommitted state and output at which a thread commits early. The thread lowers this limit while a Kafka quota throttles it, or while large transactions fail.")
-            .define(HEARTBEAT_INTERVAL_MS, LONG, 200L, atLeast(1), LOW, "The time between heartbeats.")
+            .define(HEARTBEAT_INTERVAL_MS, LONG, 200L, atLeast(1), LOW, "The time between heartbeats through Kafka.")
             .define(
                     FAILURE_TIMEOUT_MS,
                     LONG,
-                    1_000L,
+                    300L,
                     atLeast(1),
                     MEDIUM,
-                    "The heartbeat silence after which a worker's tasks move. At least two heartbeat intervals.")
+                    "The silence after which a worker's tasks move. Without the peer network, at least five heartbeat intervals pass.")
             .define(
                     PROGRESS_TIMEOUT_MS,
                     LONG,
@@ -201,7 +201,7 @@ public final class AttestConfig {
         if (getReplicationFactor() == 0) {
             throw new ConfigurationException(REPLICATION_FACTOR + " must be -1 or positive, but is 0");
         }
-        requireTwoIntervals(FAILURE_TIMEOUT_MS, HEARTBEAT_INTERVAL_MS);
+
         requireTwoIntervals(PROGRESS_TIMEOUT_MS, COMMIT_INTERVAL_MS);
     }
 

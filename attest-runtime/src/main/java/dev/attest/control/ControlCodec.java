@@ -167,7 +167,9 @@ public final class ControlCodec {
                     .writeLong(endpoint.address().port())
                     .writeString(endpoint.address().fingerprint())
                     .writeEnum(endpoint.status())
-                    .writeList(endpoint.unreachable(), writer::writeWorker);
+                    .writeList(endpoint.unreachable(), writer::writeWorker)
+                    .writeLong(endpoint.timeoutMs())
+                    .writeLong(endpoint.incarnation());
         } else if (record instanceof Identity identity) {
             writer.writeLong(IDENTITY)
                     .writeString(identity.clusterId())
@@ -276,7 +278,9 @@ public final class ControlCodec {
                         reader.readWorker(),
                         new PeerEndpoint(reader.readString(), reader.readCount(), reader.readString()),
                         reader.readEnum(Endpoint.Status.class),
-                        reader.readList(reader::readWorker));
+                        reader.readList(reader::readWorker),
+                        reader.readLong(),
+                        reader.readLong());
             case PROPOSAL -> new Proposal(reader.readCount(), reader.readUuid(), readDefinition(reader));
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };

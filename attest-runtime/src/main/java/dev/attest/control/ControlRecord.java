@@ -104,9 +104,21 @@ public sealed interface ControlRecord {
      * The peer port of one worker process. It needs feature level 2.
      *
      * @param unreachable the workers that the process watches and cannot connect to
+     * @param timeoutMs the time without a ping after which a watcher reports the process dead, or 0 for never
+     * @param incarnation grows with each refutation; a watcher's record repeats the one that it has read
      */
-    record Endpoint(WorkerId worker, PeerEndpoint address, Status status, List<WorkerId> unreachable)
+    record Endpoint(
+            WorkerId worker,
+            PeerEndpoint address,
+            Status status,
+            List<WorkerId> unreachable,
+            long timeoutMs,
+            long incarnation)
             implements ControlRecord {
+        public Endpoint withStatus(Status next) {
+            return new Endpoint(worker, address, next, unreachable, timeoutMs, incarnation);
+        }
+
         public enum Status {
             LISTENING,
 
@@ -114,7 +126,11 @@ public sealed interface ControlRecord {
             ENDED,
 
             /** The process has outlived such a record, so no watcher writes another. */
-            REFUTED
+            REFUTED,
+            /** A watcher misses the process's pings. The process refutes this with a new record. */
+            SUSPECTED,
+            /** A watcher's suspicion has not been refuted in time. */
+            SILENT
         }
     }
 

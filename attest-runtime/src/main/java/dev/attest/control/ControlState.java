@@ -56,6 +56,9 @@ public final class ControlState implements ControlView {
             Logged<ControlRecord> affected = added == null ? removed : added;
             if (affected != null && affected.value() instanceof ControlRecord.Endpoint endpoint) {
                 endpoints.applyRecord(endpoint, added != null, record.offset());
+                if (endpoints.isReportedDead(endpoint.worker())) {
+                    replaceOwner(endpoint.worker(), record.offset(), changedPartitions);
+                }
             } else if (affected != null) {
                 replaceRecord(affected, added != null, changedPartitions);
                 if (mayChangeAgreement(affected.value())) {
@@ -72,6 +75,16 @@ public final class ControlState implements ControlView {
             taskChangePosition = position;
         }
         changedPartitions.forEach(onTaskChanged::accept);
+    }
+
+    private void replaceOwner(WorkerId failed, long offset, Set<Integer> changedPartitions) {
+        for (Map.Entry<Integer, TaskControl> entry : tasks.entrySet()) {
+            TaskControl next = Succession.replaceOwner(entry.getValue(), failed, endpoints, offset);
+            if (next != null) {
+                entry.setValue(next);
+                changedPartitions.add(entry.getKey());
+            }
+        }
     }
 
     private @Nullable Logged<ControlRecord> decodeRecord(String key, ConsumerRecord<byte[], byte[]> record) {
@@ -100,23 +113,30 @@ public final class ControlState implements ControlView {
             }
             tasks.put(
                     claim.partition(),
-                    new TaskControl(task.placement(), List.copyOf(claims), task.halt(), task.decision()));
+                    new TaskControl(
+                            task.placement(),
+                            List.copyOf(claims),
+                            task.halt(),
+                            task.decision(),
+                            task.isPlacementDerived()));
             changedPartitions.add(claim.partition());
         } else if (record instanceof Placement placement) {
             TaskControl task = getTask(placement.partition());
             tasks.put(
                     placement.partition(),
-                    new TaskControl(
-                            isLive ? new Logged<>(placement, logged.offset()) : null,
-                            task.claims(),
-                            task.halt(),
-                            task.decision()));
+                    task.withPlacement(
+                            isLive ? new Logged<>(placement, logged.offset()) : null, /* isDerived= */ false));
             changedPartitions.add(placement.partition());
         } else if (record instanceof Halt halt) {
             TaskControl task = getTask(halt.partition());
             tasks.put(
                     halt.partition(),
-                    new TaskControl(task.placement(), task.claims(), isLive ? halt : null, task.decision()));
+                    new TaskControl(
+                            task.placement(),
+                            task.claims(),
+                            isLive ? halt : null,
+                            task.decision(),
+                            task.isPlacementDerived()));
             changedPartitions.add(halt.partition());
         } else if (record instanceof ControlRecord.RecordDecision decision) {
             int partition = decision.record().partition();
@@ -127,7 +147,8 @@ public final class ControlState implements ControlView {
                             task.placement(),
                             task.claims(),
                             task.halt(),
-                            isLive ? new Logged<>(decision, logged.offset()) : null));
+                            isLive ? new Logged<>(decision, logged.offset()) : null,
+                            task.isPlacementDerived()));
             changedPartitions.add(partition);
         } else if (record instanceof Beacon value) {
             List<Logged<Beacon>> recent =

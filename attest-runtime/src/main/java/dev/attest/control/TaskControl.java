@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  * The live control records of one task. Immutable.
  *
  * @param claims in offset order
+ * @param isPlacementDerived whether the placement follows from a {@link Succession} that the coordinator has not recorded yet
  */
 public record TaskControl(
         @Nullable Logged<ControlRecord.Placement> placement,
         List<Logged<ControlRecord.Claim>> claims,
         ControlRecord.@Nullable Halt halt,
-        @Nullable Logged<ControlRecord.RecordDecision> decision) {
+        @Nullable Logged<ControlRecord.RecordDecision> decision,
+        boolean isPlacementDerived) {
     public static final TaskControl EMPTY = new TaskControl(null, List.of(), null);
 
     /** Describes a task without a decision. */
@@ -20,7 +22,11 @@ public record TaskControl(
             @Nullable Logged<ControlRecord.Placement> placement,
             List<Logged<ControlRecord.Claim>> claims,
             ControlRecord.@Nullable Halt halt) {
-        this(placement, claims, halt, null);
+        this(placement, claims, halt, null, false);
+    }
+
+    TaskControl withPlacement(@Nullable Logged<ControlRecord.Placement> next, boolean isDerived) {
+        return new TaskControl(next, claims, halt, decision, isDerived);
     }
 
     public boolean isOwner(WorkerId worker) {

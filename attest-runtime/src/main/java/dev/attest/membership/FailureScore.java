@@ -12,6 +12,9 @@ final class FailureScore {
     enum Failure {
         /** A heartbeat after the verdict "dead". */
         PAUSE(1, 8),
+        /** A worker's own finding that a watcher has suspected it, or has reported it dead, without need. */
+        SUSPICION(1, 14),
+        WRONG_VERDICT(6, 14),
         STALL(2, 8),
         /** No new copy advances, as on a full disk, or a copy is foreign or keeps failing. A retry stalls no task. */
         STORAGE(4, 5);

@@ -19,6 +19,7 @@ public final class HeartbeatSender {
     private final BrokerProbe probe;
     private Heartbeat.@Nullable Details sentDetails;
     private boolean wasLeaving;
+    private long intervalMs;
     private long sentMs;
     private long detailsSentMs;
     private long changeMs;
@@ -35,6 +36,7 @@ public final class HeartbeatSender {
         this.context = context;
         startMs = context.clock().getMonotonicMs();
         sentMs = startMs - MIN_INTERVAL_MS;
+        intervalMs = context.settings().heartbeatIntervalMs();
     }
 
     public long getStartMs() {
@@ -52,7 +54,11 @@ public final class HeartbeatSender {
 
     /** Sends a heartbeat if one is due, and returns the milliseconds until the next call. */
     public long sendIfDue(long nowMs, Election election) {
-        long intervalMs = context.settings().heartbeatIntervalMs();
+        // An observer measures silence against its own heartbeats.
+        long maxIntervalMs = election.isObserver(nowMs)
+                ? context.settings().heartbeatIntervalMs()
+                : context.getHeartbeatIntervalMs(context.worker());
+        intervalMs = Math.min(intervalMs, maxIntervalMs);
         // A report costs time in proportion to its copies. A small one costs less than another step.
         long minIntervalMs = MIN_INTERVAL_MS
                 + (sentDetails == null ? 0 : sentDetails.copies().size() / 20);
@@ -85,6 +91,8 @@ public final class HeartbeatSender {
         wasLeaving = report.isLeaving();
         // A worker that cannot read the control topic cannot take a task, so that counts as a stall.
         send(nowMs, details, Math.max(report.stalledMs(), election.getOverdueMs(nowMs)));
+        // It grows gradually, because the coordinator can learn of the longer interval later.
+        intervalMs = Math.min(maxIntervalMs, intervalMs + MIN_INTERVAL_MS);
         return Clock.computeNextTickMs(nowMs, intervalMs) - nowMs;
     }
 

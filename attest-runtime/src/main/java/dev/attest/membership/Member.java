@@ -73,7 +73,8 @@ public final class Member {
                 score.addFailure(FailureScore.Failure.PAUSE, commonPoints.getAsDouble(), nowMs);
             }
             probationCount = 1
-                    + context.settings().failureTimeoutMs() / context.settings().heartbeatIntervalMs();
+                    + context.settings().getHeartbeatTimeoutMs()
+                            / context.settings().heartbeatIntervalMs();
         }
         probationCount--;
         heartbeat = next;

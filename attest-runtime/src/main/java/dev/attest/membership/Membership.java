@@ -1,6 +1,7 @@
 package dev.attest.membership;
 
 import dev.attest.control.WorkerId;
+import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.PhaseName;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -45,7 +46,7 @@ public final class Membership {
         this.selfStartMs = selfStartMs;
         echoReadMs = context.clock().getMonotonicMs();
         intervalMs = context.settings().heartbeatIntervalMs();
-        timeoutMs = context.settings().failureTimeoutMs();
+        timeoutMs = context.settings().getHeartbeatTimeoutMs();
     }
 
     public Collection<Member> getMembers() {
@@ -80,7 +81,7 @@ public final class Membership {
         changeCount += member.markDead(reason, nowMs) ? 1 : 0;
     }
 
-    /** Declares the members dead whose end a watcher has reported. No heartbeat revives one until it refutes that. */
+    /** Declares the members dead that a watcher has reported. No heartbeat revives one until it refutes that. */
     public void applyEndReports(long nowMs) {
         long offset = context.control().getEndpoints().getChangeOffset();
         if (endpointOffset != offset) {
@@ -90,17 +91,17 @@ public final class Membership {
     }
 
     private void applyEndReport(Member member, long nowMs) {
-        if (isReportedEnded(member.getId())) {
-            markDead(member, "its peer port has closed", nowMs);
+        if (isReportedDead(member.getId())) {
+            markDead(member, "its peer port has closed or is silent", nowMs);
         }
     }
 
-    private boolean isReportedEnded(WorkerId id) {
-        return context.control().getEndpoints().isReportedEnded(id) && !id.equals(context.worker());
+    private boolean isReportedDead(WorkerId id) {
+        return context.control().getEndpoints().isReportedDead(id) && !id.equals(context.worker());
     }
 
     public void onHeartbeat(Heartbeat heartbeat, long nowMs) {
-        if (heartbeat.state() != Heartbeat.State.EXITED && isReportedEnded(heartbeat.worker())) {
+        if (heartbeat.state() != Heartbeat.State.EXITED && isReportedDead(heartbeat.worker())) {
             return;
         }
         Member member = members.computeIfAbsent(heartbeat.worker(), id -> new Member(id, context));
@@ -132,7 +133,9 @@ public final class Membership {
     }
 
     private void restartTimeout(Member member, long nowMs) {
-        member.deadlineMs = Math.max(nowMs + timeoutMs, reconnectDeadlineMs);
+        long extensionMs =
+                WorkerSettings.HEARTBEATS_PER_TIMEOUT * (context.getHeartbeatIntervalMs(member.getId()) - intervalMs);
+        member.deadlineMs = Math.max(nowMs + timeoutMs + extensionMs, reconnectDeadlineMs);
         member.hasAllowance = false;
     }
 

@@ -1,6 +1,7 @@
 package dev.attest.membership;
 
 import dev.attest.control.ControlView;
+import dev.attest.control.Endpoints;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -67,5 +68,15 @@ public record MembershipContext(
 
     public ControlView control() {
         return ownership.control();
+    }
+
+    /** Returns the interval of {@code worker}'s heartbeats. In a large cluster it is longer for a worker that peers watch. */
+    long getHeartbeatIntervalMs(WorkerId worker) {
+        Endpoints endpoints = control().getEndpoints();
+        long sharedMs = Math.min(
+                timing().maxHeartbeatIntervalMs(), endpoints.getRecordCount() * 1_000L / timing().maxHeartbeatRate());
+        return sharedMs > settings.heartbeatIntervalMs() && endpoints.isWatched(worker)
+                ? sharedMs
+                : settings.heartbeatIntervalMs();
     }
 }

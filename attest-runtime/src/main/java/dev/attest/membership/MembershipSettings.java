@@ -10,6 +10,8 @@ package dev.attest.membership;
  * @param firstStartMs the longest time after the first placement for which that extension applies
  * @param scoreHalfLifeMs the half-life of a {@link FailureScore}; a dead member is remembered for two
  * @param probeTimeoutMs the time without an answer after which a {@link BrokerProbe} calls a broker unreachable
+ * @param maxHeartbeatRate the heartbeats per second that all watched workers share
+ * @param maxHeartbeatIntervalMs the longest interval that this rate leads to
  */
 public record MembershipSettings(
         long detailsIntervalMs,
@@ -18,7 +20,9 @@ public record MembershipSettings(
         long allowanceMs,
         long firstStartMs,
         long scoreHalfLifeMs,
-        long probeTimeoutMs) {
+        long probeTimeoutMs,
+        int maxHeartbeatRate,
+        long maxHeartbeatIntervalMs) {
     public static final MembershipSettings DEFAULT =
-            new MembershipSettings(2_000, 500, 10_000, 3_000, 30_000, 600_000, 600);
+            new MembershipSettings(2_000, 500, 10_000, 3_000, 30_000, 600_000, 600, 1_250, 800);
 }

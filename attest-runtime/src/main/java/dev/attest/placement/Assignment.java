@@ -5,6 +5,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,17 @@ final class Assignment {
         nextOwner = next;
         if (!standbys.contains(next)) {
             standbys.add(next);
+        }
+    }
+
+    /** Puts a caught-up standby first, where it succeeds a dead owner, if the first one could not. */
+    void selectSuccessor() {
+        if (standbys.size() < 2 || owner == null || !owner.acceptsTasks()) {
+            return;
+        }
+        WorkerView first = standbys.get(0);
+        if (first.status() != WorkerView.Status.PENDING && !(first.canRun(task) && first.hasCopy(task))) {
+            standbys.sort(Comparator.comparing(worker -> !(worker.canRun(task) && worker.isCaughtUp(task))));
         }
     }
 

@@ -60,6 +60,7 @@ final class MoveReconciler {
         }
         reconciler.assignments.forEach(reconciler::removeStandbys);
         reconciler.addStandbys();
+        reconciler.assignments.forEach(Assignment::selectSuccessor);
         return reconciler.listChanges();
     }
 
@@ -189,7 +190,8 @@ final class MoveReconciler {
             Placement next = assignment.toPlacement(listRevokedClaims(assignment, current));
             if (!Objects.equals(next.owner(), current.owner())) {
                 ownerChanges.add(next);
-            } else if (!next.standbys().equals(current.standbys())
+            } else if (assignment.task.control().isPlacementDerived()
+                    || !next.standbys().equals(current.standbys())
                     || !next.target().equals(current.target())
                     || !current.revokedClaims().containsAll(next.revokedClaims())) {
                 otherChanges.add(next);

@@ -41,19 +41,23 @@ final class RevokedClaimRemover {
         Placement current = task.placement() == null ? null : task.placement().value();
         List<Long> revokedClaims = new ArrayList<>();
         for (Logged<Claim> claim : task.claims()) {
-            if (planned.revokedClaims().contains(claim.offset())) {
+            if (!planned.revokedClaims().contains(claim.offset())) {
+                continue;
+            }
+            if (current != null && current.revokedClaims().contains(claim.offset())) {
+                revokedClaims.add(claim.offset());
+            } else {
                 Attempt attempt = attempts.computeIfAbsent(
                         claim.value(),
                         key -> new Attempt(
                                 ClaimRemoval.startWithFence(key, context.ownership(), context.scheduling()), nowMs));
-                if (nowMs - attempt.startMs() >= context.settings().failureTimeoutMs()
-                        || (current != null && current.revokedClaims().contains(claim.offset()))) {
+                if (nowMs - attempt.startMs() >= context.settings().getHeartbeatTimeoutMs()) {
                     revokedClaims.add(claim.offset());
                 }
             }
         }
         Placement next = new Placement(
                 planned.partition(), planned.owner(), planned.standbys(), revokedClaims, planned.target());
-        return next.equals(current) ? null : next;
+        return next.equals(current) && !task.isPlacementDerived() ? null : next;
     }
 }

@@ -69,6 +69,13 @@ public final class Follower implements AutoCloseable {
         }
     }
 
+    /** Asks for each new commit at once, instead of in batches. */
+    void expediteFetches() {
+        if (reader != null) {
+            reader.expediteFetches();
+        }
+    }
+
     private long getBarrierOffset() {
         return barrier == null ? -1 : barrier.getOffset();
     }

@@ -6,8 +6,8 @@ import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.runtime.Scheduling;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -31,11 +31,16 @@ public final class SessionClaim {
     private final OwnershipContext context;
     private final Scheduling scheduling;
     private final CompletableFuture<Long> append;
-    private @Nullable List<ClaimRemoval> earlierClaims;
+    private final AcquisitionTrace trace;
+
+    /** The earlier claims whose tombstones have not been read, by nonce. */
+    private final Map<UUID, ClaimRemoval> earlierClaims = new LinkedHashMap<>();
+
+    private boolean isReadBack;
     private @Nullable ClaimRemoval release;
     private @Nullable TaskControl checkedControl;
 
-    /** Appends the claim, once. {@code session} is ready. */
+    /** Appends the claim, once, and starts to fence the earlier claims that are known. {@code session} is ready. */
     public SessionClaim(
             Logged<ControlRecord.Placement> placement,
             Session session,
@@ -46,7 +51,32 @@ public final class SessionClaim {
         this.context = context;
         this.scheduling = scheduling;
         claim = new Claim(placement.value().partition(), nonce, session.getId(), context.worker(), placement.offset());
+        long knownPosition = context.control().getPosition();
         append = scheduling.watch(context.writer().append(claim));
+        trace = new AcquisitionTrace(claim.partition(), scheduling);
+        startRemovals(context.control().getTask(claim.partition()), knownPosition);
+    }
+
+    /** Starts to remove the claims below {@code offset}. Returns false, and starts nothing, unless it may fence them all. */
+    private boolean startRemovals(TaskControl task, long offset) {
+        if (!context.mayFenceClaimsBefore(task, offset)) {
+            return false;
+        }
+        for (Logged<Claim> other : task.claims()) {
+            if (other.offset() < offset
+                    && !earlierClaims.containsKey(other.value().nonce())) {
+                earlierClaims.put(
+                        other.value().nonce(),
+                        other.value().sessionId().equals(session.getId())
+                                ? ClaimRemoval.startWithoutFence(other.value(), context, scheduling)
+                                : ClaimRemoval.startWithFence(other.value(), context, scheduling));
+            }
+        }
+        return true;
+    }
+
+    public AcquisitionTrace getTrace() {
+        return trace;
     }
 
     public Session getSession() {
@@ -70,24 +100,28 @@ public final class SessionClaim {
         if (!checkClaim(task)) {
             return Status.FAILED;
         }
-        if (earlierClaims == null) {
-            if (!context.mayFenceClaimsBefore(task, getClaimOffset())) {
+        if (!isReadBack) {
+            if (!startRemovals(task, getClaimOffset())) {
                 return Status.FAILED;
             }
-            earlierClaims = task.claims().stream()
-                    .filter(other -> other.offset() < getClaimOffset())
-                    .map(other -> other.value().sessionId().equals(session.getId())
-                            ? ClaimRemoval.startWithoutFence(other.value(), context, scheduling)
-                            : ClaimRemoval.startWithFence(other.value(), context, scheduling))
-                    .collect(Collectors.toCollection(ArrayList::new));
+            isReadBack = true;
+            trace.recordStep(AcquisitionTrace.Step.CLAIMED);
         }
-        earlierClaims.removeIf(ClaimRemoval::pollTombstone);
-        for (ClaimRemoval removal : earlierClaims) {
-            if (!removal.pollFence()) {
-                return Status.PENDING;
-            }
+        return earlierClaims.isEmpty() || pollFences(task) ? Status.EXCLUSIVE : Status.PENDING;
+    }
+
+    /** Another worker's fence counts only through its tombstone. */
+    private boolean pollFences(TaskControl task) {
+        earlierClaims
+                .keySet()
+                .retainAll(task.claims().stream()
+                        .map(other -> other.value().nonce())
+                        .toList());
+        boolean areAllFenced = true;
+        for (ClaimRemoval removal : earlierClaims.values()) {
+            areAllFenced &= removal.pollTombstone() || removal.pollFence();
         }
-        return Status.EXCLUSIVE;
+        return areAllFenced;
     }
 
     /** Advances the claim as {@link #poll} does, and returns the proof that it is exclusive, or null. */
@@ -97,9 +131,11 @@ public final class SessionClaim {
 
     /** Returns what a pending claim waits for. */
     public String describeWait() {
-        return earlierClaims == null
+        return !isReadBack
                 ? "its claim to be read back from the control topic"
-                : earlierClaims.stream().map(ClaimRemoval::describeFence).collect(Collectors.joining(" and "));
+                : earlierClaims.values().stream()
+                        .map(ClaimRemoval::describeFence)
+                        .collect(Collectors.joining(" and "));
     }
 
     @SuppressWarnings("ReferenceEquality") // The view returns the same instance until the task changes.

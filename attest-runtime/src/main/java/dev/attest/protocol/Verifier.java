@@ -34,9 +34,9 @@ public final class Verifier {
     private final long topicCheckTicket;
     private final Request<OffsetRange> offsets;
     private final long initialAppliedCount;
-    private final long startMs;
+
     private final long timeoutMs;
-    private long fencedMs;
+
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
     private long lastProgressMs;
@@ -62,8 +62,8 @@ public final class Verifier {
         scheduling = changelog.scheduling();
         topicCheckTicket = monitor.requestCheck();
         offsets = changelog.requestOffsets();
-        startMs = scheduling.getNowMs();
-        lastProgressMs = startMs;
+        lastProgressMs = scheduling.getNowMs();
+        follower.expediteFetches();
     }
 
     public SessionClaim getClaim() {
@@ -106,6 +106,7 @@ public final class Verifier {
                                     : "its barrier at offset " + barrier.getOffset() + " of " + changelog.partition());
             return null;
         }
+        claim.getTrace().recordStep(AcquisitionTrace.Step.BARRIER_READ);
         // A late reply can show a later owner's truncation, which only that owner's commits explain.
         if (!hasOffsets || follower.getPosition() < offsets.getResult().end()) {
             waitFor("the end of " + changelog.partition());
@@ -122,11 +123,7 @@ public final class Verifier {
             scheduling.scheduleStep(Backpressure.POLL_INTERVAL_MS);
             return null;
         }
-        LOGGER.debug(
-                "Task {}: claimed and fenced in {} ms, verified after {} ms",
-                changelog.partition().partition(),
-                fencedMs - startMs,
-                scheduling.getNowMs() - startMs);
+        claim.getTrace().recordStep(AcquisitionTrace.Step.VERIFIED);
         return new VerifiedState(
                 passed, follower, definitions, offsets.getResult().start(), monitor.getDescription());
     }
@@ -154,10 +151,11 @@ public final class Verifier {
             commitBeforeBarrier = follower.getCopy().getLastCommit();
             barrier = exclusive.appendBarrier(changelog, barrierNonce);
             follower.expectBarrier(barrier);
-            fencedMs = scheduling.getNowMs();
+            claim.getTrace().recordStep(AcquisitionTrace.Step.FENCED);
         }
         long barrierOffset = barrier == null ? -1 : barrier.getOffset();
         if (barrierOffset >= 0) {
+            claim.getTrace().recordStep(AcquisitionTrace.Step.BARRIER_APPENDED);
             checkDiskIsNotAhead(barrierOffset);
         }
         follower.advance();

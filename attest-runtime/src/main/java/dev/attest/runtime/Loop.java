@@ -4,7 +4,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** An actor that collects its deadlines during each step. */
 public abstract class Loop implements Actor, Scheduling {
-    protected static final long MAX_DELAY_MS = 100;
+    /** The longest interval between two steps of a loop that is not paused. */
+    public static final long MAX_DELAY_MS = 100;
 
     private final Clock clock;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();

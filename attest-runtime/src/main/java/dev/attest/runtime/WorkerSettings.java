@@ -8,7 +8,8 @@ import dev.attest.store.FeatureLevel;
  * @param workerName shown in status output; need not be unique
  * @param zone the failure domain, or empty
  * @param writeBufferBytes the staged state and output of one thread at which it commits early, or waits
- * @param failureTimeoutMs the heartbeat silence after which a worker's tasks move
+ * @param heartbeatIntervalMs the interval of heartbeats through Kafka
+ * @param failureTimeoutMs the silence after which a worker's tasks move
  * @param progressTimeoutMs the time without a commit or a processing step after which a live worker's tasks move
  * @param truncationDelayMs the time that the changelog keeps commits which a rebuild no longer needs
  * @param logCheckIntervalMs the interval of the checks on topic identities and broker settings
@@ -28,6 +29,9 @@ public record WorkerSettings(
         long truncationDelayMs,
         long logCheckIntervalMs,
         FeatureLevel maxFeatureLevel) {
+    public static final int HEARTBEATS_PER_TIMEOUT = 5;
+    private static final int PINGS_PER_TIMEOUT = 6;
+
     /** Describes a worker that agrees to the latest feature level. */
     public WorkerSettings(
             String applicationId,
@@ -56,5 +60,15 @@ public record WorkerSettings(
                 truncationDelayMs,
                 logCheckIntervalMs,
                 FeatureLevel.LATEST);
+    }
+
+    /** Returns the interval of pings over the peer network. */
+    public long getPingIntervalMs() {
+        return Math.max(1, failureTimeoutMs / PINGS_PER_TIMEOUT);
+    }
+
+    /** Returns the time without a heartbeat through Kafka after which a worker's tasks move. */
+    public long getHeartbeatTimeoutMs() {
+        return Math.max(failureTimeoutMs, HEARTBEATS_PER_TIMEOUT * heartbeatIntervalMs);
     }
 }

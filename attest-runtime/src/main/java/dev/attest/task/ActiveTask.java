@@ -4,9 +4,11 @@ import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
+import dev.attest.log.LogReader;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
+import dev.attest.protocol.AcquisitionTrace;
 import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.InputTopicIds;
 import dev.attest.protocol.SessionClaim;
@@ -63,6 +65,7 @@ final class ActiveTask implements Participant {
             VerifiedState state,
             Agreement agreement,
             TopicPartition changelog,
+            LogReader input,
             FailedRecords failures,
             TaskContext context,
             TaskHost host) {
@@ -92,7 +95,7 @@ final class ActiveTask implements Participant {
                         changelog.partition(),
                         buffer,
                         progress,
-                        host.getInputReader(),
+                        input,
                         context.monitor().getDescription(),
                         context.clock(),
                         host::wake,
@@ -144,6 +147,10 @@ final class ActiveTask implements Participant {
         if (!hasCaughtUp && execution.isCaughtUp()) {
             // The input that waited for the acquisition sets the stall.
             hasCaughtUp = true;
+            claim.getTrace().recordStep(AcquisitionTrace.Step.INPUT_PROCESSED);
+            if (!isEnlisted && !isInFlight) {
+                claim.getTrace().logSteps();
+            }
             host.getCommitter().markCaughtUp(changelog.partition());
             if (isEnlisted) {
                 host.getCommitter().requestCommit();
@@ -288,6 +295,7 @@ final class ActiveTask implements Participant {
             }
             List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;
+            claim.getTrace().recordStep(AcquisitionTrace.Step.COMMIT_STARTED);
             return new Share(outputs, record, parts);
         } catch (StoreException e) {
             failStore(e);
@@ -297,6 +305,8 @@ final class ActiveTask implements Participant {
 
     @Override
     public void onCommitted(CommittedRecord record) {
+        claim.getTrace().recordStep(AcquisitionTrace.Step.COMMITTED);
+        claim.getTrace().logSteps();
         CommitPoint parent = isStoreUsable ? store.getLastCommit() : null;
         if (parent == null || record.offset() > parent.offset()) {
             applyCommit(record);

@@ -46,7 +46,7 @@ sealed interface Phase {
         }
     }
 
-    record Acquiring(Verifier verifier) implements Phase {
+    record Acquiring(Verifier verifier, InputPrefetch input) implements Phase {
         @Override
         public PhaseName getName() {
             return PhaseName.ACQUIRING;

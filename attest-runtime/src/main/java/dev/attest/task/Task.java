@@ -208,7 +208,7 @@ public final class Task {
         } else if (phase instanceof Following following) {
             return isPlaced ? advanceFollowing(following, control, isOwner, host) : leavePhase(null, host);
         } else if (phase instanceof Acquiring acquiring) {
-            return isOwner ? advanceAcquiring(acquiring.verifier(), host) : leavePhase(null, host);
+            return isOwner ? advanceAcquiring(acquiring.verifier(), acquiring.input(), host) : leavePhase(null, host);
         }
         ActiveTask task = ((Running) phase).task();
         // Input that arrives before the last transaction starts does not have to wait for the next owner.
@@ -243,13 +243,16 @@ public final class Task {
                     host.getCommitter().expectTask(partition);
                 }
                 SessionClaim claim = new SessionClaim(placement, session, host.createId(), context.ownership(), host);
-                return new Acquiring(new Verifier(
-                        claim,
-                        follower,
-                        following instanceof Standby ? previousAppliedCount : 0,
-                        context.monitor(),
-                        host.createId(),
-                        context.settings().progressTimeoutMs()));
+                return new Acquiring(
+                        new Verifier(
+                                claim,
+                                follower,
+                                following instanceof Standby ? previousAppliedCount : 0,
+                                context.monitor(),
+                                host.createId(),
+                                context.settings().progressTimeoutMs()),
+                        new InputPrefetch(
+                                partition, context.program().getTopics().inputs(), host));
             }
         }
         if (following instanceof Standby) {
@@ -262,7 +265,7 @@ public final class Task {
         return new Standby(follower);
     }
 
-    private Phase advanceAcquiring(Verifier verifier, TaskHost host) {
+    private Phase advanceAcquiring(Verifier verifier, InputPrefetch input, TaskHost host) {
         Agreement agreement = context.monitor().getRunnableAgreement();
         if (agreement == null) {
             return leavePhase(null, host);
@@ -276,6 +279,9 @@ public final class Task {
             return leavePhase(null, host);
         }
         if (state == null) {
+            if (verifier.getFollower().getLag() == 0) {
+                input.followCommit(copy.getLastCommit());
+            }
             return phase;
         }
         if (!agreement.equals(context.monitor().getRunnableAgreement())
@@ -286,7 +292,9 @@ public final class Task {
         reporter.reportVerdict(
                 Verdict.describeVerified(copy.getLastCommit(), copy.getRebuildReason(), verifier.getReplayedCount()));
         copy.finishRebuild();
-        return new Running(new ActiveTask(state, agreement, changelogPartition, failures, context, host));
+        try (input) {
+            return new Running(new ActiveTask(state, agreement, changelogPartition, input, failures, context, host));
+        }
     }
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
@@ -364,6 +372,7 @@ public final class Task {
             suspension = new Suspension(running.task().getClaim(), running.task());
         } else if (phase instanceof Acquiring acquiring) {
             acquiring.verifier().getFollower().close();
+            acquiring.input().close();
             suspension = new Suspension(acquiring.verifier().getClaim(), null);
         } else if (phase instanceof Suspended suspended) {
             suspension = suspended.suspension();

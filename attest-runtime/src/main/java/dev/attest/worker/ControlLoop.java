@@ -11,8 +11,8 @@ import dev.attest.control.UpgradeCoordinator;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.membership.MembershipContext;
+import dev.attest.membership.PeerAgent;
 import dev.attest.membership.WorkerReport;
-import dev.attest.peer.PeerAgent;
 import dev.attest.placement.PlacementActor;
 import dev.attest.program.Program;
 import dev.attest.protocol.Fencer;
@@ -222,9 +222,7 @@ final class ControlLoop extends Loop {
                 dispatcher.getSlots().size());
         boolean needsState =
                 dispatcher.getSlots().isEmpty() && control.getTask(0).placement() != null;
-        peerAgent = new PeerAgent(
-                context.peers(), getWorkerId(), control, context.ownership().writer(), this, needsState);
-        return new PlacementActor(new MembershipContext(
+        MembershipContext membership = new MembershipContext(
                 context.ownership(),
                 context.settings(),
                 context.program().getTopics(),
@@ -235,7 +233,9 @@ final class ControlLoop extends Loop {
                 context.clock(),
                 random,
                 this,
-                context.peers()));
+                context.peers());
+        peerAgent = new PeerAgent(membership, needsState);
+        return new PlacementActor(membership);
     }
 
     /** The timeout restarts while a copy that will replace one of this worker's advances. */

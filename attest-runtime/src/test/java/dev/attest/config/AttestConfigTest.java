@@ -33,7 +33,7 @@ class AttestConfigTest {
     void appliesDefaults() {
         assertThat(createConfig(Map.of("worker.name", "w")).getWorkerSettings())
                 .isEqualTo(
-                        new WorkerSettings("app", "w", "", 1, 1, 100, 16 << 20, 200, 1_000, 10_000, 3_600_000, 30_000));
+                        new WorkerSettings("app", "w", "", 1, 1, 100, 16 << 20, 200, 300, 10_000, 3_600_000, 30_000));
     }
 
     @Test
@@ -81,7 +81,6 @@ class AttestConfigTest {
         application.id | ../x | application.id must be
         bootstrap.servers | '' | bootstrap.servers
         replication.factor | 0 | replication.factor must be
-        failure.timeout.ms | 300 | at least twice heartbeat.interval.ms
         """)
     void refusesInvalidSetting(String key, String value, String expectedMessage) {
         assertThatThrownBy(() -> createConfig(Map.of(key, value)))

@@ -104,7 +104,8 @@ record Scenario(
                 scheduler.drawElement(List.of(10L, 100L, 100L, 400L)),
                 scheduler.drawElement(List.of(500L, 5_000L, 1L << 20)),
                 heartbeatIntervalMs,
-                5 * heartbeatIntervalMs,
+                // The shortest timeout is below the delays of many scenarios, and so causes wrong verdicts.
+                scheduler.drawElement(List.of(90L, 300L, 300L, 1_000L)),
                 scheduler.drawElement(List.of(3_000L, 10_000L)),
                 scheduler.drawElement(List.of(0L, 500L, 5_000L, 3_600_000L)),
                 scheduler.drawElement(List.of(1_000L, 30_000L)),

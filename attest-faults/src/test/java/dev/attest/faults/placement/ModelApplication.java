@@ -12,6 +12,8 @@ import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedPeerNetwork;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -43,6 +45,13 @@ final class ModelApplication {
     int ownerChangeCount;
     int placementCount;
     int fenceCount;
+
+    /** The peer networks of all processes, if {@link #hasPeerNetwork}, and the statuses of all endpoint records. */
+    final List<SimulatedPeerNetwork> networks = new ArrayList<>();
+
+    final List<ControlRecord.Endpoint.Status> endpointStatuses = new ArrayList<>();
+    boolean hasPeerNetwork;
+    int heartbeatCount;
 
     /** Counts the copies that were started on a disk without one, and those of them that an owner had to finish. */
     int restoreCount;
@@ -80,20 +89,36 @@ final class ModelApplication {
         if (level != FeatureLevel.LEVEL_1) {
             raiseFeatureLevel(level);
         }
-        cluster.setListener((sessionId, records) -> records.stream()
-                .filter(record -> record.topic().equals(TOPICS.getControl().topic()) && record.value() != null)
-                .forEach(record -> observeRecord(ControlCodec.decodeValue(record.value()))));
+        cluster.setListener((sessionId, records) -> records.forEach(record -> {
+            if (record.topic().equals(TOPICS.getControl().topic()) && record.value() != null) {
+                observeRecord(ControlCodec.decodeValue(record.value()));
+            } else if (record.topic().equals(TOPICS.getHeartbeat().topic())) {
+                heartbeatCount++;
+            }
+        }));
     }
 
     /** Starts {@code workerCount} workers within half a second, and runs until the placement has settled. */
     static ModelApplication start(long seed, int taskCount, int workerCount, int standbyCount) {
+        return start(new ModelApplication(seed, taskCount, standbyCount), workerCount);
+    }
+
+    /** Like {@link #start}, with the peer network, and until the workers have their configured timeout. */
+    static ModelApplication startWithPeers(long seed, int taskCount, int workerCount, int standbyCount) {
         ModelApplication application = new ModelApplication(seed, taskCount, standbyCount);
+        application.hasPeerNetwork = true;
+        start(application, workerCount).scheduler.runFor(45_000);
+        application.resetCounters();
+        return application;
+    }
+
+    static ModelApplication start(ModelApplication application, int workerCount) {
         for (int i = 0; i < workerCount; i++) {
             application.scheduler.schedule(application.scheduler.getRandom().nextInt(500), application::startWorker);
         }
         application.waitUntilRunning();
         application.scheduler.runFor(20_000 + application.scheduler.getRandom().nextInt(1_000));
-        assertThat(application.ownerChangeCount).as("each task is placed once").isEqualTo(taskCount);
+        assertThat(application.ownerChangeCount).as("each task is placed once").isEqualTo(application.taskCount);
         application.resetCounters();
         return application;
     }
@@ -111,6 +136,8 @@ final class ModelApplication {
             placementCount++;
 
             placements[placement.partition()] = placement;
+        } else if (record instanceof ControlRecord.Endpoint endpoint) {
+            endpointStatuses.add(endpoint.status());
         } else if (record instanceof ControlRecord.Beacon beacon) {
             lastBeacon = beacon;
             succession = LeaderHeartbeat.decode(beacon).succession();
@@ -123,6 +150,8 @@ final class ModelApplication {
         placementCount = 0;
         fenceCount = 0;
         beaconAuthors.clear();
+        endpointStatuses.clear();
+        heartbeatCount = 0;
         restoreCount = 0;
         ownerRebuildCount = 0;
     }
@@ -146,7 +175,7 @@ final class ModelApplication {
 
     private ModelWorker startProcess(UUID directoryId, SortedMap<Integer, Long> disk, String zone) {
         WorkerSettings settings =
-                new WorkerSettings("app", "", zone, 1, standbyCount, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
+                new WorkerSettings("app", "", zone, 1, standbyCount, 100, 1 << 20, 200, 300, 10_000, 0, 30_000);
         ModelWorker worker = new ModelWorker(this, new WorkerId(directoryId, createId()), disk, settings);
         workers.put(worker.id, worker);
         return worker;

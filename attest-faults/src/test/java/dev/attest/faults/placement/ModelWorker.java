@@ -10,6 +10,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.membership.MembershipContext;
+import dev.attest.membership.PeerAgent;
 import dev.attest.membership.WorkerReport;
 import dev.attest.placement.PlacementActor;
 import dev.attest.protocol.Fencer;
@@ -22,6 +23,7 @@ import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedLog;
+import dev.attest.testkit.simulation.SimulatedPeerNetwork;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Proxy;
@@ -60,6 +62,7 @@ final class ModelWorker extends Loop {
 
     final WorkerId id;
     final SimulatedLog log;
+    final SimulatedPeerNetwork peers;
     final WorkerSettings settings;
 
     /** The changelog offset of each partition with complete state; a restarted worker shares it. */
@@ -82,10 +85,11 @@ final class ModelWorker extends Loop {
     private final ModelApplication application;
     private final Scheduler scheduler;
 
-    private final ControlReader control;
+    final ControlReader control;
     final ControlWriter writer;
     private final SortedMap<Integer, Copy> copies = new TreeMap<>();
     private PlacementActor placement;
+    private PeerAgent peerAgent;
     private long scheduledMs = Long.MAX_VALUE;
     private long lastAdvanceMs;
     private boolean isPaused;
@@ -99,6 +103,7 @@ final class ModelWorker extends Loop {
         this.settings = settings;
         scheduler = application.scheduler;
         log = application.cluster.connect();
+        peers = new SimulatedPeerNetwork(scheduler, application.networks, Runnable::run);
         control = new ControlReader(log, ModelApplication.TOPICS.getControl(), this);
         writer = new ControlWriter(log, ModelApplication.TOPICS.getControl(), control::getFeatureLevel);
         disk.keySet().forEach(partition -> copies.put(partition, new Copy()));
@@ -123,12 +128,19 @@ final class ModelWorker extends Loop {
     void setPaused(boolean paused) {
         isPaused = paused;
         log.getConnection().setPaused(paused);
+        peers.setPaused(paused);
         wake();
     }
 
     void kill() {
         isDead = true;
         log.getConnection().kill();
+        peers.kill(/* isPowerLoss= */ false);
+    }
+
+    void cutPower() {
+        peers.kill(/* isPowerLoss= */ true);
+        kill();
     }
 
     boolean isAlive() {
@@ -159,7 +171,7 @@ final class ModelWorker extends Loop {
         }
         if (placement == null) {
             LogDescription description = application.cluster.describeTopics(ModelApplication.TOPICS.listAll());
-            placement = new PlacementActor(new MembershipContext(
+            MembershipContext context = new MembershipContext(
                     new OwnershipContext(id, control, writer, new Fencer(createFencingLog())),
                     settings,
                     ModelApplication.TOPICS,
@@ -169,7 +181,13 @@ final class ModelWorker extends Loop {
                     () -> description,
                     scheduler,
                     scheduler.getRandom().split(),
-                    this));
+                    this,
+                    peers);
+            placement = new PlacementActor(context);
+            peerAgent = new PeerAgent(context, /* needsState= */ false);
+        }
+        if (application.hasPeerNetwork) {
+            peerAgent.poll(placement::listLiveWorkers);
         }
         if (stalledSinceMs == Long.MAX_VALUE) {
             copies.forEach(this::advanceCopy);

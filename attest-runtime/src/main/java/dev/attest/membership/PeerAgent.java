@@ -1,11 +1,12 @@
-package dev.attest.peer;
+package dev.attest.membership;
 
 import dev.attest.control.ControlRecord.Endpoint;
 import dev.attest.control.ControlView;
-import dev.attest.control.ControlWriter;
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.Reconciler;
 import dev.attest.control.WorkerId;
+import dev.attest.peer.PeerDirectory;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
@@ -26,32 +27,31 @@ public final class PeerAgent {
     /** The coordinator removes the record of a process that two consecutive checks find absent. */
     private static final long CLEANUP_INTERVAL_MS = 10_000;
 
-    private final PeerNetwork network;
+    private final MembershipContext context;
     private final WorkerId worker;
     private final ControlView control;
     private final Scheduling scheduling;
     private final Reconciler reconciler;
     private final NeighborWatcher neighbors;
+    private final AdaptiveTimeout timeout;
     private final long startMs;
+    private long incarnation;
+    private int verdictCount;
+    private long searchedPosition = -1;
     private @Nullable CompletableFuture<PeerEndpoint> address;
     private Endpoint.Status status = Endpoint.Status.LISTENING;
     private List<Endpoint> absentRecords = List.of();
     private long nextCleanupMs = Long.MIN_VALUE;
 
     /** {@code needsState} starts the network at once, for a worker that joins a running application without copies. */
-    public PeerAgent(
-            PeerNetwork network,
-            WorkerId worker,
-            ControlView control,
-            ControlWriter writer,
-            Scheduling scheduling,
-            boolean needsState) {
-        this.network = network;
-        this.worker = worker;
-        this.control = control;
-        this.scheduling = scheduling;
-        reconciler = new Reconciler(writer, control, scheduling);
-        neighbors = new NeighborWatcher(network, worker, control, writer, scheduling);
+    public PeerAgent(MembershipContext context, boolean needsState) {
+        this.context = context;
+        worker = context.worker();
+        control = context.control();
+        scheduling = context.scheduling();
+        reconciler = new Reconciler(context.ownership().writer(), control, scheduling);
+        neighbors = new NeighborWatcher(context);
+        timeout = new AdaptiveTimeout(context.settings());
         startMs = scheduling.getNowMs() + (needsState ? 0 : START_DELAY_MS);
     }
 
@@ -61,7 +61,7 @@ public final class PeerAgent {
             return;
         }
         if (address == null) {
-            address = scheduling.watch(network.start(new Directory(control)));
+            address = scheduling.watch(context.peers().start(new Directory(control)));
         }
         if (address.isDone() && !address.isCompletedExceptionally()) {
             publishEndpoint(address.join());
@@ -75,18 +75,54 @@ public final class PeerAgent {
     private void publishEndpoint(PeerEndpoint own) {
         Endpoint published = control.getEndpoints().findRecord(worker);
         if (published != null) {
-            neighbors.poll();
-            if (published.status() == Endpoint.Status.ENDED && status == Endpoint.Status.LISTENING) {
-                LOGGER.warn(
-                        "Another worker took this one for dead, because something closed and refused its connections"
-                                + " to {}. From now on only heartbeats decide on this worker",
-                        own.formatAddress());
-                status = Endpoint.Status.REFUTED;
-            }
+            timeout.recordInterruption(neighbors.poll(), scheduling.getNowMs());
+            refuteReports(published, own);
         }
-        Endpoint expected = new Endpoint(worker, own, status, neighbors.listUnreachable());
+        detectFirstClaim();
+        Endpoint expected = new Endpoint(
+                worker,
+                own,
+                status,
+                neighbors.listUnreachable(),
+                timeout.getTimeoutMs(scheduling.getNowMs()),
+                incarnation);
         if (reconciler.pollReady() && !expected.equals(published)) {
             reconciler.append(expected);
+        }
+    }
+
+    /** Changes this worker's next record so that it refutes a watcher's. */
+    private void refuteReports(Endpoint published, PeerEndpoint own) {
+        if (verdictCount < control.getEndpoints().getVerdictCount(worker)) {
+            timeout.recordReport(FailureScore.Failure.WRONG_VERDICT, scheduling.getNowMs());
+        }
+        verdictCount = control.getEndpoints().getVerdictCount(worker);
+        if (published.incarnation() >= incarnation
+                && (published.status() == Endpoint.Status.SUSPECTED || published.status() == Endpoint.Status.SILENT)) {
+            incarnation = published.incarnation() + 1;
+            timeout.recordReport(FailureScore.Failure.SUSPICION, scheduling.getNowMs());
+            LOGGER.info(
+                    "Refuting the report that this worker is {}; its failure timeout is now {} ms",
+                    published.status(),
+                    timeout.getTimeoutMs(scheduling.getNowMs()));
+        }
+        if (published.status() == Endpoint.Status.ENDED && status == Endpoint.Status.LISTENING) {
+            LOGGER.warn(
+                    "Another worker took this one for dead, because something closed and refused its connections"
+                            + " to {}. From now on only heartbeats decide on this worker",
+                    own.formatAddress());
+            status = Endpoint.Status.REFUTED;
+        }
+    }
+
+    private void detectFirstClaim() {
+        if (!timeout.hasClaimed() && searchedPosition != control.getTaskChangePosition()) {
+            searchedPosition = control.getTaskChangePosition();
+            if (context.report().get().copies().stream()
+                    .anyMatch(copy -> control.getTask(copy.partition()).claims().stream()
+                            .anyMatch(claim -> claim.value().worker().equals(worker)))) {
+                timeout.recordFirstClaim(scheduling.getNowMs());
+            }
         }
     }
 

@@ -1,0 +1,177 @@
+package dev.attest.faults.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.control.ControlRecord.Endpoint;
+import dev.attest.control.ControlRecord.Endpoint.Status;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedPeerNetwork.Fault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Suspicions, verdicts and successors with the default timeout of 300 ms. All times are virtual. */
+class PeerVerdictTest {
+    private static final String SEEDS = "dev.attest.faults.placement.FailoverTest#listSeeds";
+
+    private static long waitUntilReplaced(ModelApplication application, ModelWorker victim) {
+        List<Integer> partitions = application.listTasks(victim);
+        assertThat(partitions).isNotEmpty();
+        return application.waitUntil(() -> partitions.stream()
+                .allMatch(partition -> application.listLiveWorkers().stream()
+                        .anyMatch(worker -> worker != victim && worker.isRunning(partition))));
+    }
+
+    private static void pauseWorker(ModelApplication application, ModelWorker worker, long pauseMs) {
+        worker.setPaused(true);
+        application.scheduler.runFor(pauseMs);
+        worker.setPaused(false);
+        application.scheduler.runFor(5_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void replacesSilentWorkerAfterTheTimeout(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 2 + seed % 5, 1);
+        ModelWorker victim = application.listSuccession().get(seed % 2);
+        victim.cutPower();
+        assertThat(waitUntilReplaced(application, victim)).isBetween(250L, 350L);
+        application.waitUntilRunning();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void successorsNeedNoCoordinator(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 6, 1);
+        SimulatedPartition heartbeats = application.cluster.getPartition(ModelApplication.TOPICS.getHeartbeat());
+        heartbeats.beginOutage();
+        application.scheduler.runFor(3_000);
+        ModelWorker victim = application.findOrdinaryWorker();
+        List<Integer> partitions = application.listTasks(victim);
+        victim.kill();
+        assertThat(waitUntilReplaced(application, victim)).isLessThan(60);
+        assertThat(application.placementCount).isZero();
+
+        heartbeats.endOutage();
+        application.waitUntilRunning();
+        assertThat(application.ownerChangeCount)
+                .as("the coordinator records the outcome")
+                .isEqualTo(partitions.size());
+        ModelWorker restarted = application.startSuccessor(victim);
+        application.waitUntil(() -> application.listTasks(restarted).equals(partitions));
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void droppedPacketsBetweenWorkersMoveNothing(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 2 + seed % 5, 1);
+        List<ModelWorker> workers = application.listLiveWorkers();
+        for (List<ModelWorker> isolated : List.of(workers.subList(0, 1), workers)) {
+            isolated.forEach(worker -> worker.peers.setFault(Fault.DROP));
+            application.scheduler.runFor(20_000);
+            isolated.forEach(worker -> worker.peers.setFault(Fault.NONE));
+            application.scheduler.runFor(5_000);
+        }
+        assertThat(application.endpointStatuses)
+                .contains(Status.SUSPECTED)
+                .doesNotContain(Status.SILENT)
+                .hasSizeLessThan(16);
+        assertThat(application.placementCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void droppedPacketsDuringAnOutageOfTheControlPartitionMoveNothing(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 6, 1);
+        SimulatedPartition control = application.cluster.getPartition(ModelApplication.TOPICS.getControl());
+        control.beginOutage();
+        application.findOrdinaryWorker().peers.setFault(Fault.DROP);
+        application.scheduler.runFor(1_000 + 1_000L * seed);
+        control.endOutage();
+        application.scheduler.runFor(20_000);
+        assertThat(application.placementCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void pauseOfAllWorkersRaisesNoSuspicion(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 2, 1);
+        application.listLiveWorkers().forEach(worker -> worker.setPaused(true));
+        application.scheduler.runFor(700);
+        for (ModelWorker worker : application.listLiveWorkers()) {
+            worker.setPaused(false);
+            application.scheduler.runFor(80);
+        }
+        application.scheduler.runFor(5_000);
+        assertThat(application.endpointStatuses).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void wrongVerdictLengthensTheTimeoutForSomeMinutes(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 4, 1);
+        ModelWorker worker = application.findOrdinaryWorker();
+        List<Integer> partitions = application.listTasks(worker);
+        pauseWorker(application, worker, 450);
+        assertThat(application.endpointStatuses).contains(Status.SILENT);
+        assertThat(application.listTasks(worker)).isEqualTo(partitions);
+
+        application.resetCounters();
+        for (int round = 0; round < 20; round++) {
+            pauseWorker(application, worker, 450);
+        }
+        assertThat(application.endpointStatuses).doesNotContain(Status.SILENT);
+        assertThat(application.placementCount).isZero();
+
+        application.scheduler.runFor(600_000);
+        worker.setPaused(true);
+        assertThat(waitUntilReplaced(application, worker)).isLessThanOrEqualTo(350);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void longPauseDoesNotLengthenTheTimeout(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 4, 1);
+        ModelWorker worker = application.findOrdinaryWorker();
+        pauseWorker(application, worker, 3_000);
+        worker.setPaused(true);
+        assertThat(waitUntilReplaced(application, worker)).isLessThanOrEqualTo(350);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void newWorkerMayPauseForLonger(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 3, 1);
+        ModelWorker worker = application.startWorker();
+        application.waitUntil(() -> !application.listTasks(worker).isEmpty());
+        for (long pauseMs : List.of(700L, 500L, 280L, 280L)) {
+            pauseWorker(application, worker, pauseMs);
+        }
+        assertThat(application.endpointStatuses).doesNotContain(Status.SILENT);
+    }
+
+    @Test
+    void verdictAfterItsRefutationCountsForNothing() {
+        ModelApplication application = ModelApplication.startWithPeers(1, 24, 4, 1);
+        ModelWorker worker = application.findOrdinaryWorker();
+        Endpoint record = worker.control.getEndpoints().findRecord(worker.id);
+        for (Status status : List.of(Status.SUSPECTED, Status.SILENT)) {
+            var unused = application.listSuccession().get(0).writer.append(record.withStatus(status));
+            application.scheduler.runFor(1_000);
+        }
+        assertThat(application.placementCount).isZero();
+        assertThat(application.endpointStatuses).as("what compaction keeps").endsWith(Status.LISTENING);
+    }
+
+    @Test
+    void watchedWorkersShareOneHeartbeatRate() {
+        ModelApplication application = new ModelApplication(1, 280, 0);
+        application.hasPeerNetwork = true;
+        ModelApplication.start(application, 280).scheduler.runFor(4_000);
+        assertThat(application.heartbeatCount / 4)
+                .as("1,400 at the configured interval")
+                .isLessThan(1_300);
+        assertThat(application.placementCount).isZero();
+    }
+}

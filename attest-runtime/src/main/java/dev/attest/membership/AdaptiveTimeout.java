@@ -1,0 +1,55 @@
+package dev.attest.membership;
+
+import dev.attest.runtime.WorkerSettings;
+
+/**
+ * The failure timeout that a worker asks its watchers to apply. It exceeds the configured one while the worker compiles
+ * its code, and by one ping interval for each point that suspicions and wrong verdicts add to a {@link FailureScore}.
+ */
+final class AdaptiveTimeout {
+    /** The ages, from the first claim, up to which pings do not count, the timeout is doubled, and it has one more interval. */
+    private static final long MIN_AGE_MS = 4_000;
+
+    private static final long DOUBLED_AGE_MS = 8_000;
+    private static final long EXTENDED_AGE_MS = 60_000;
+    private static final long HALF_LIFE_MS = 120_000;
+
+    private final WorkerSettings settings;
+    private final FailureScore score = new FailureScore(HALF_LIFE_MS, 0);
+    private long firstClaimMs = Long.MAX_VALUE;
+    private long lastFailureMs = Long.MIN_VALUE / 2;
+
+    AdaptiveTimeout(WorkerSettings settings) {
+        this.settings = settings;
+    }
+
+    boolean hasClaimed() {
+        return firstClaimMs != Long.MAX_VALUE;
+    }
+
+    void recordFirstClaim(long nowMs) {
+        firstClaimMs = nowMs;
+    }
+
+    /** Notes a pause or an isolation. One that no timeout would have covered makes the reports about it right. */
+    void recordInterruption(long durationMs, long nowMs) {
+        lastFailureMs = durationMs >= settings.getHeartbeatTimeoutMs() ? nowMs : lastFailureMs;
+    }
+
+    void recordReport(FailureScore.Failure failure, long nowMs) {
+        if (nowMs - lastFailureMs > settings.progressTimeoutMs()) {
+            score.addFailure(failure, 0, nowMs);
+        }
+    }
+
+    /** Returns 0 while only heartbeats should decide. */
+    long getTimeoutMs(long nowMs) {
+        long ageMs = hasClaimed() ? nowMs - firstClaimMs : 0;
+        if (ageMs < MIN_AGE_MS) {
+            return 0;
+        }
+        long intervalCount = Math.round(score.getPoints(nowMs)) + (ageMs < EXTENDED_AGE_MS ? 1 : 0);
+        return settings.failureTimeoutMs() * (ageMs < DOUBLED_AGE_MS ? 2 : 1)
+                + intervalCount * settings.getPingIntervalMs();
+    }
+}

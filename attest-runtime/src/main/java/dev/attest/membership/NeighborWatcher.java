@@ -1,0 +1,79 @@
+package dev.attest.membership;
+
+import dev.attest.control.Endpoints;
+import dev.attest.control.WorkerId;
+import dev.attest.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Watches the next workers on a ring, each as a {@link Neighbor}. Every worker learns of a failure from the control
+ * topic, so the connections per worker do not depend on the cluster's size.
+ */
+final class NeighborWatcher {
+    private static final int NEIGHBOR_COUNT = 3;
+
+    /** Keeps the handshakes with new neighbors out of the failover that a change of the ring often starts. */
+    private static final long SELECTION_DELAY_MS = 500;
+
+    private final MembershipContext context;
+    private final List<Neighbor> neighbors = new ArrayList<>();
+    private long selectedOffset = -1;
+    private long selectionMs = Long.MAX_VALUE;
+    private long pollMs = Long.MAX_VALUE / 2;
+    private long pauseEndMs = Long.MIN_VALUE / 2;
+
+    NeighborWatcher(MembershipContext context) {
+        this.context = context;
+    }
+
+    /** Appends the reports that are due, and returns for how long this worker has been paused or has heard nobody. */
+    long poll() {
+        long nowMs = context.scheduling().getNowMs();
+        long pingIntervalMs = context.settings().getPingIntervalMs();
+        long gapMs = nowMs - pollMs;
+        pollMs = nowMs;
+        pauseEndMs = gapMs > Loop.MAX_DELAY_MS + pingIntervalMs ? nowMs : pauseEndMs;
+        int connectedCount = 0;
+        long minSilenceMs = 0;
+        for (Neighbor neighbor : neighbors) {
+            if (neighbor.isConnected()) {
+                long silenceMs = neighbor.getSilenceMs();
+                minSilenceMs = connectedCount++ == 0 ? silenceMs : Math.min(minSilenceMs, silenceMs);
+            }
+        }
+        for (Neighbor neighbor : neighbors) {
+            neighbor.poll(nowMs - pauseEndMs, connectedCount > 1 && minSilenceMs > pingIntervalMs * 3 / 2);
+        }
+        selectNeighborsIfDue(nowMs);
+        return Math.max(gapMs, minSilenceMs);
+    }
+
+    private void selectNeighborsIfDue(long nowMs) {
+        Endpoints endpoints = context.control().getEndpoints();
+        if (selectedOffset != endpoints.getChangeOffset()) {
+            selectedOffset = endpoints.getChangeOffset();
+            selectionMs = Math.min(selectionMs, nowMs + SELECTION_DELAY_MS);
+        }
+        if (nowMs < selectionMs) {
+            return;
+        }
+        selectionMs = Long.MAX_VALUE;
+        List<WorkerId> missing = new ArrayList<>(endpoints.listNeighbors(context.worker(), NEIGHBOR_COUNT));
+        for (Neighbor neighbor : List.copyOf(neighbors)) {
+            if (!missing.remove(neighbor.getId())) {
+                neighbor.close();
+                neighbors.remove(neighbor);
+            }
+        }
+        missing.forEach(id -> neighbors.add(new Neighbor(id, context)));
+    }
+
+    /** Returns the neighbors to which there has been no connection for several seconds. */
+    List<WorkerId> listUnreachable() {
+        return neighbors.stream()
+                .filter(Neighbor::isUnreachable)
+                .map(Neighbor::getId)
+                .toList();
+    }
+}

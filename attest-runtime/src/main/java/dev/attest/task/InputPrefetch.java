@@ -1,0 +1,63 @@
+package dev.attest.task;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.LogReader;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.InputPosition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches a task's input during its acquisition. The running task gets a cursor only if it starts at exactly the verified
+ * position, so it reads what a new cursor would.
+ */
+final class InputPrefetch implements LogReader {
+    private record Prefetch(InputPosition start, Cursor cursor) {}
+
+    private final int partition;
+    private final List<String> inputs;
+    private final TaskHost host;
+    private final Map<String, Prefetch> prefetches = new LinkedHashMap<>();
+
+    InputPrefetch(int partition, List<String> inputs, TaskHost host) {
+        this.partition = partition;
+        this.inputs = inputs;
+        this.host = host;
+    }
+
+    /** Starts to fetch the input after {@code last}, unless that is being fetched already. */
+    void followCommit(@Nullable CommitPoint last) {
+        for (String input : inputs) {
+            InputPosition start =
+                    last == null ? null : last.header().progress().positions().get(input);
+            if (start != null) {
+                prefetches.put(
+                        input,
+                        new Prefetch(start, openCursor(new TopicPartition(input, partition), start, host::wake)));
+            }
+        }
+    }
+
+    /** A prefetched cursor wakes the host instead of calling {@code wakeup}. */
+    @Override
+    public Cursor openCursor(TopicPartition requested, InputPosition start, Runnable wakeup) {
+        Prefetch prefetch = prefetches.remove(requested.topic());
+        if (prefetch != null) {
+            if (prefetch.start().equals(start)) {
+                return prefetch.cursor();
+            }
+            prefetch.cursor().close();
+        }
+        return host.getInputReader().openCursor(requested, start, wakeup);
+    }
+
+    /** Closes the cursors that nobody has taken. */
+    @Override
+    public void close() {
+        prefetches.values().forEach(prefetch -> prefetch.cursor().close());
+        prefetches.clear();
+    }
+}
