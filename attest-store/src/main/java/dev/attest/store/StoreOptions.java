@@ -1,5 +1,7 @@
 package dev.attest.store;
 
+import java.util.function.LongSupplier;
+
 /**
  * The limits of one state directory.
  *
@@ -11,6 +13,7 @@ package dev.attest.store;
  * @param scrubBytesPerSecond the average read rate of the scrubber; 0 disables it
  * @param mergeFanIn the number of runs of similar size that starts a merge
  * @param sweepSlackBytes the changelog bytes per key-value store, beyond its live size, that one sweep spans
+ * @param maxIndexBytes returns the limit of filters and indexes, which are outside the heap, or 0 for their part of the budget
  */
 public record StoreOptions(
         long memoryBudgetBytes,
@@ -20,7 +23,8 @@ public record StoreOptions(
         int maxConcurrentMerges,
         long scrubBytesPerSecond,
         int mergeFanIn,
-        long sweepSlackBytes) {
+        long sweepSlackBytes,
+        LongSupplier maxIndexBytes) {
     public StoreOptions {
         if (memoryBudgetBytes < 1
                 || memtableBytes < 1
@@ -34,6 +38,37 @@ public record StoreOptions(
         }
     }
 
+    /** Creates options under which filters and indexes stay within their part of {@code memoryBudgetBytes}. */
+    public StoreOptions(
+            long memoryBudgetBytes,
+            long memtableBytes,
+            long checkpointIntervalMs,
+            long backgroundBytesPerSecond,
+            int maxConcurrentMerges,
+            long scrubBytesPerSecond,
+            int mergeFanIn,
+            long sweepSlackBytes) {
+        this(
+                memoryBudgetBytes,
+                memtableBytes,
+                checkpointIntervalMs,
+                backgroundBytesPerSecond,
+                maxConcurrentMerges,
+                scrubBytesPerSecond,
+                mergeFanIn,
+                sweepSlackBytes,
+                FixedLimit.NONE);
+    }
+
+    private enum FixedLimit implements LongSupplier {
+        NONE;
+
+        @Override
+        public long getAsLong() {
+            return 0;
+        }
+    }
+
     /** Returns the production settings for a memory budget. */
     public static StoreOptions forMemoryBudget(long memoryBudgetBytes) {
         return new StoreOptions(memoryBudgetBytes, 16 << 20, 30_000, 200 << 20, 1, 2 << 20, 4, 8 << 20);
@@ -42,6 +77,11 @@ public record StoreOptions(
     /** Returns settings under which tens of records cause flushes, merges, sweeps, evictions and scrubbing. */
     public static StoreOptions forTests() {
         return new StoreOptions(256 << 10, 2 << 10, 500, 64 << 20, 2, 16 << 10, 2, 512);
+    }
+
+    /** Returns the part of {@code memoryBudgetBytes} for filters and indexes. */
+    public long getBaseIndexBytes() {
+        return memoryBudgetBytes / 8 * 5;
     }
 
     public StoreOptions withMemoryBudgetBytes(long value) {
@@ -53,7 +93,21 @@ public record StoreOptions(
                 maxConcurrentMerges,
                 scrubBytesPerSecond,
                 mergeFanIn,
-                sweepSlackBytes);
+                sweepSlackBytes,
+                maxIndexBytes);
+    }
+
+    public StoreOptions withMaxIndexBytes(LongSupplier value) {
+        return new StoreOptions(
+                memoryBudgetBytes,
+                memtableBytes,
+                checkpointIntervalMs,
+                backgroundBytesPerSecond,
+                maxConcurrentMerges,
+                scrubBytesPerSecond,
+                mergeFanIn,
+                sweepSlackBytes,
+                value);
     }
 
     public StoreOptions withMemtableBytes(long value) {
@@ -65,7 +119,8 @@ public record StoreOptions(
                 maxConcurrentMerges,
                 scrubBytesPerSecond,
                 mergeFanIn,
-                sweepSlackBytes);
+                sweepSlackBytes,
+                maxIndexBytes);
     }
 
     public StoreOptions withCheckpointIntervalMs(long value) {
@@ -77,6 +132,7 @@ public record StoreOptions(
                 maxConcurrentMerges,
                 scrubBytesPerSecond,
                 mergeFanIn,
-                sweepSlackBytes);
+                sweepSlackBytes,
+                maxIndexBytes);
     }
 }

@@ -122,6 +122,7 @@ final class Maintenance {
     }
 
     private void advanceJobs(long nowMs) {
+        shared.memory().indexes().updateLimit();
         shared.merges().advanceTime(nowMs);
         shared.scrubs().advanceTime(nowMs);
         updateRebuildingOwnerCount();

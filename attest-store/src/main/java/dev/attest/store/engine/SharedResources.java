@@ -24,7 +24,7 @@ record SharedResources(
         return new SharedResources(
                 fileSystem,
                 options,
-                SharedMemory.divideBudget(options.memoryBudgetBytes()),
+                SharedMemory.divideBudget(options),
                 new TrackingExecutor(executor),
                 new JobQueue(executor, options.maxConcurrentMerges(), options.backgroundBytesPerSecond(), startDelayMs),
                 new JobQueue(executor, 1, options.scrubBytesPerSecond(), startDelayMs),

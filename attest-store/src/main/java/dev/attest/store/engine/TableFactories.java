@@ -34,8 +34,7 @@ final class TableFactories implements AutoCloseable {
     /** Returns factories with a small memory budget of their own. */
     static TableFactories createForTool(FileSystem fileSystem) {
         StoreOptions options = StoreOptions.forMemoryBudget(64 << 20);
-        return new TableFactories(
-                fileSystem, options, SharedMemory.divideBudget(options.memoryBudgetBytes()), 0x9E3779B97F4A7C15L);
+        return new TableFactories(fileSystem, options, SharedMemory.divideBudget(options), 0x9E3779B97F4A7C15L);
     }
 
     Table createTable(StoreDefinition definition) {

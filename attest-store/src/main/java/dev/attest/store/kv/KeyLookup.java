@@ -67,7 +67,7 @@ final class KeyLookup {
         if (cached != null) {
             return cached;
         }
-        Run.Page page = reader.getRun().readPage(pageIndex, buffer);
+        Run.ParsedPage page = reader.getRun().readPage(pageIndex, buffer);
         if (reader.getCache().canGrow(pageIndex)) {
             pageOffers.add(() -> reader.getCache().offerPage(pageIndex, page));
         }

@@ -1,10 +1,15 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.table.MemoryAccount;
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pages of one run that fit its share of the memory. The indexes of all pages come before any filter: an index is
+ * The pages of one run that fit its share of the memory outside the heap. The indexes of all pages come before any filter: an index is
  * about an eighth of a page, and with it a lookup reads only one chunk.
  */
 final class PageCache {
@@ -13,56 +18,93 @@ final class PageCache {
 
     private final Run run;
     private final DoubleSupplier limitBytes;
-    private Run.@Nullable Page[] pages = new Run.Page[0];
+    private final @Nullable MemoryAccount memory;
+    private @Nullable Parts indexes;
+    private @Nullable Parts filters;
     private int pageCount;
     private long indexBytes;
     private long filterBytes;
 
-    PageCache(Run run, DoubleSupplier limitBytes) {
+    /** Without {@code memory}, it keeps nothing. */
+    PageCache(Run run, DoubleSupplier limitBytes, @Nullable MemoryAccount memory) {
         this.run = run;
         this.limitBytes = limitBytes;
+        this.memory = memory;
     }
 
+    /** The result is for one thread, and stays correct after this cache has dropped the page. */
     Run.@Nullable Page getPage(int pageIndex) {
-        return pageCount == 0 ? null : pages[pageIndex];
+        return indexes != null && indexes.hasPart(pageIndex)
+                ? new CachedPage(run, pageIndex, indexes, hasFilter(pageIndex) ? filters : null)
+                : null;
     }
 
     /** Returns whether {@link #offerPage} would keep more of the page than this cache has. */
     boolean canGrow(int pageIndex) {
-        Run.Page page = getPage(pageIndex);
-        return page == null ? canAddIndex() : !page.hasFilter() && canAddFilter(pageIndex);
+        if (indexes != null && indexes.hasPart(pageIndex)) {
+            return !hasFilter(pageIndex) && canAddFilter(pageIndex);
+        }
+        return memory != null && canAddIndex();
     }
 
-    void offerPage(int pageIndex, Run.Page page) {
+    void offerPage(int pageIndex, Run.ParsedPage page) {
         if (!canGrow(pageIndex)) {
             return;
         }
-        if (pageCount == 0) {
-            pages = new Run.Page[run.getTopIndex().getCount()];
+        if (indexes == null) {
+            indexes = createParts();
         }
-        if (pages[pageIndex] == null) {
+        if (!indexes.hasPart(pageIndex)) {
             pageCount++;
-            indexBytes += page.chunks().getMemoryBytes();
+            indexBytes += indexes.addPart(pageIndex, page.chunks().getImage());
         }
-        Run.Page kept = canAddFilter(pageIndex) ? page : page.withoutFilter();
-        filterBytes += kept.getFilterBytes();
-        pages[pageIndex] = kept;
+        if (canAddFilter(pageIndex)) {
+            if (filters == null) {
+                filters = createParts();
+            }
+            filterBytes += filters.addPart(pageIndex, page.filter().getWords());
+        }
     }
 
     /** If the limit is exceeded by a quarter, drops the filters, and if that is not enough, everything. */
     void trimPages() {
         if (filterBytes > 0 && isAboveLimit()) {
-            for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-                Run.Page page = pages[pageIndex];
-                pages[pageIndex] = page == null ? null : page.withoutFilter();
-            }
-            filterBytes = 0;
+            releaseFilters();
         }
         if (pageCount > 0 && isAboveLimit()) {
-            pages = new Run.Page[0];
-            pageCount = 0;
-            indexBytes = 0;
+            releasePages();
         }
+    }
+
+    void releasePages() {
+        releaseFilters();
+        if (indexes != null) {
+            indexes.region.release();
+        }
+        indexes = null;
+        pageCount = 0;
+        indexBytes = 0;
+    }
+
+    private void releaseFilters() {
+        if (filters != null) {
+            filters.region.release();
+        }
+        filters = null;
+        filterBytes = 0;
+    }
+
+    private boolean hasFilter(int pageIndex) {
+        return filters != null && filters.hasPart(pageIndex);
+    }
+
+    private Parts createParts() {
+        int count = run.getTopIndex().getCount();
+        long capacityBytes = count * RangeIndex.computeOverheadBytes(RunWriter.CHUNKS_PER_PAGE);
+        for (int pageIndex = 0; pageIndex < count; pageIndex++) {
+            capacityBytes += run.getTopIndex().getLength(pageIndex);
+        }
+        return new Parts(Objects.requireNonNull(memory).createRegion(capacityBytes), count);
     }
 
     private boolean isAboveLimit() {
@@ -86,5 +128,62 @@ final class PageCache {
 
     private boolean fitsLimit(double byteCount) {
         return Math.min(byteCount, (double) run.getPageBytes()) <= limitBytes.getAsDouble();
+    }
+
+    /** The indexes or the filters of the pages, in the order of their arrival. */
+    private static final class Parts {
+        final MemoryRegion region;
+        final long[] positions;
+        final int[] lengths;
+
+        Parts(MemoryRegion region, int pageCount) {
+            this.region = region;
+            positions = new long[pageCount];
+            lengths = new int[pageCount];
+        }
+
+        boolean hasPart(int pageIndex) {
+            return lengths[pageIndex] > 0;
+        }
+
+        int addPart(int pageIndex, byte[] bytes) {
+            positions[pageIndex] = region.getLength();
+            region.appendBytes(ByteBuffer.wrap(bytes), 0, bytes.length);
+            lengths[pageIndex] = bytes.length;
+            return bytes.length;
+        }
+    }
+
+    private static final class CachedPage implements Run.Page {
+        private final Run run;
+        private final int pageIndex;
+        private final Parts indexes;
+        private final @Nullable Parts filters;
+        private @Nullable RangeIndex chunks;
+
+        CachedPage(Run run, int pageIndex, Parts indexes, @Nullable Parts filters) {
+            this.run = run;
+            this.pageIndex = pageIndex;
+            this.indexes = indexes;
+            this.filters = filters;
+        }
+
+        @Override
+        public boolean mayContain(long keyHash) {
+            return filters == null
+                    || WordFilter.mayContain(
+                            filters.region, filters.positions[pageIndex], filters.lengths[pageIndex], keyHash);
+        }
+
+        @Override
+        public RangeIndex chunks() {
+            if (chunks == null) {
+                byte[] image = indexes.region.copyBytes(indexes.positions[pageIndex], indexes.lengths[pageIndex]);
+                chunks = indexes.region.isValid()
+                        ? new RangeIndex(image)
+                        : run.readPage(pageIndex, Bytes.EMPTY).chunks();
+            }
+            return chunks;
+        }
     }
 }

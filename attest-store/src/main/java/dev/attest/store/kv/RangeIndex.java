@@ -4,14 +4,22 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
 /** The first key, position and length of consecutive parts of a run. Immutable. */
 final class RangeIndex {
-    private final byte[] keys;
-    private final int[] keyOffsets;
-    private final long[] positions;
-    private final int[] lengths;
+    private static final int PART_BYTES = 16;
+    private static final int LENGTH_OFFSET = 4;
+    private static final int POSITION_OFFSET = 8;
+
+    /** For each part the offset of its key (4), its length (4) and its position (8); the end of the keys (4); the keys. */
+    private final byte[] image;
+
+    /** Restores an index from its {@link #getImage}. */
+    RangeIndex(byte[] image) {
+        this.image = image;
+    }
 
     /** Parses the remaining bytes of {@code input}. */
     RangeIndex(ByteReader input) {
@@ -19,27 +27,38 @@ final class RangeIndex {
         if (count == 0) {
             throw new CorruptionException("a run index is empty");
         }
-        ByteWriter keyBytes = new ByteWriter(input.getRemaining());
-        keyOffsets = new int[count + 1];
-        positions = new long[count];
-        lengths = new int[count];
+        ByteWriter keys = new ByteWriter(input.getRemaining());
+        int keysStart = Math.toIntExact(computeOverheadBytes(count));
+        ByteWriter output = new ByteWriter(keysStart + input.getRemaining());
         for (int index = 0; index < count; index++) {
+            output.writeInt(keysStart + keys.getLength());
             int keyLength = input.readVarInt();
-            keyBytes.writeBytes(input.getArray(), input.skip(keyLength), keyLength);
-            keyOffsets[index + 1] = keyBytes.getLength();
-            positions[index] = input.readVarLong();
-            lengths[index] = input.readVarInt();
+            keys.writeBytes(input.getArray(), input.skip(keyLength), keyLength);
+            long position = input.readVarLong();
+            output.writeInt(input.readVarInt());
+            output.writeLong(position);
         }
         input.requireEnd();
-        keys = keyBytes.toByteArray();
+        output.writeInt(keysStart + keys.getLength());
+        output.writeBytes(keys.getArray(), 0, keys.getLength());
+        image = output.toByteArray();
+    }
+
+    /** Returns the size of an image without its keys. */
+    static long computeOverheadBytes(int partCount) {
+        return (long) PART_BYTES * partCount + Integer.BYTES;
+    }
+
+    byte[] getImage() {
+        return image;
     }
 
     int getCount() {
-        return positions.length;
+        return getKeyOffset(0) / PART_BYTES;
     }
 
-    long getMemoryBytes() {
-        return 96 + keys.length + 16L * getCount();
+    private int getKeyOffset(int index) {
+        return Bytes.getInt(image, PART_BYTES * index);
     }
 
     /** Returns the last part whose first key is at most {@code key}, or 0. */
@@ -48,7 +67,8 @@ final class RangeIndex {
         int high = getCount() - 1;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            if (Arrays.compareUnsigned(keys, keyOffsets[middle], keyOffsets[middle + 1], key, 0, key.length) <= 0) {
+            if (Arrays.compareUnsigned(image, getKeyOffset(middle), getKeyOffset(middle + 1), key, 0, key.length)
+                    <= 0) {
                 low = middle;
             } else {
                 high = middle - 1;
@@ -58,11 +78,11 @@ final class RangeIndex {
     }
 
     int getLength(int index) {
-        return lengths[index];
+        return Bytes.getInt(image, PART_BYTES * index + LENGTH_OFFSET);
     }
 
     ByteReader readPart(BlockFile file, int index, byte[] buffer) {
-        return file.read(positions[index], lengths[index], buffer);
+        return file.read(Bytes.getLong(image, PART_BYTES * index + POSITION_OFFSET), getLength(index), buffer);
     }
 
     /** Encodes an index. */

@@ -11,22 +11,18 @@ import org.jspecify.annotations.Nullable;
  * chunks, holds their filter and index. The top index of all pages ends the file. Indexes load on first use.
  */
 final class Run {
-    /** The filter and the index of consecutive chunks. A cached page can lack its filter. */
-    record Page(@Nullable WordFilter filter, RangeIndex chunks) {
-        boolean hasFilter() {
-            return filter != null;
-        }
+    /** The filter and the index of consecutive chunks. */
+    interface Page {
+        boolean mayContain(long keyHash);
 
-        boolean mayContain(long keyHash) {
-            return filter == null || filter.mayContain(keyHash);
-        }
+        RangeIndex chunks();
+    }
 
-        long getFilterBytes() {
-            return filter == null ? 0 : filter.getMemoryBytes();
-        }
-
-        Page withoutFilter() {
-            return new Page(null, chunks);
+    /** A page on the heap, as the file has it. */
+    record ParsedPage(WordFilter filter, RangeIndex chunks) implements Page {
+        @Override
+        public boolean mayContain(long keyHash) {
+            return filter.mayContain(keyHash);
         }
     }
 
@@ -88,8 +84,8 @@ final class Run {
     }
 
     /** Overwrites {@code buffer} if that is large enough. */
-    Page readPage(int pageIndex, byte[] buffer) {
+    ParsedPage readPage(int pageIndex, byte[] buffer) {
         ByteReader input = getTopIndex().readPart(file, pageIndex, buffer);
-        return new Page(new WordFilter(input), new RangeIndex(input));
+        return new ParsedPage(new WordFilter(input), new RangeIndex(input));
     }
 }

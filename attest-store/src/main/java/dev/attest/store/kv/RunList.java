@@ -31,7 +31,7 @@ final class RunList {
     /** Returns a cursor of its own, for any thread. */
     static EntryCursor mergeRuns(List<Run> newestFirst) {
         return new MergingCursor(newestFirst.stream()
-                .<EntryCursor>map(run -> new RunReader(run, () -> 0).seek(Bytes.EMPTY))
+                .<EntryCursor>map(run -> new RunReader(run, () -> 0, null).seek(Bytes.EMPTY))
                 .toList());
     }
 
@@ -69,7 +69,7 @@ final class RunList {
 
     void insertRun(int index, Run run) {
         pageBudget.updateDemand(run.getPageBytes());
-        readers.add(index, new RunReader(run, () -> computeCacheBytes(run)));
+        readers.add(index, new RunReader(run, () -> computeCacheBytes(run), context.indexMemory()));
     }
 
     /**
@@ -255,7 +255,9 @@ final class RunList {
         @Override
         public void install() {
             int start = copyRuns().indexOf(inputs.get(0));
-            readers.subList(start, start + inputs.size()).clear();
+            List<RunReader> replaced = readers.subList(start, start + inputs.size());
+            replaced.forEach(reader -> reader.getCache().releasePages());
+            replaced.clear();
             inputs.forEach(run -> pageBudget.updateDemand(-run.getPageBytes()));
             if (output != null) {
                 insertRun(start, output);

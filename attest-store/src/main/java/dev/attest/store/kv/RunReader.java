@@ -3,6 +3,7 @@ package dev.attest.store.kv;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.table.MemoryAccount;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
@@ -33,10 +34,10 @@ final class RunReader extends EntryCursor {
 
     private int seekPosition;
 
-    /** {@code cacheBytes} returns the memory for the pages. */
-    RunReader(Run run, DoubleSupplier cacheBytes) {
+    /** {@code cacheBytes} returns how much of {@code memory} the pages may take. */
+    RunReader(Run run, DoubleSupplier cacheBytes, @Nullable MemoryAccount memory) {
         this.run = run;
-        cache = new PageCache(run, cacheBytes);
+        cache = new PageCache(run, cacheBytes, memory);
     }
 
     Run getRun() {
@@ -104,8 +105,9 @@ final class RunReader extends EntryCursor {
         if (index != pageIndex) {
             Run.Page selected = getPageInMemory(index);
             if (selected == null) {
-                selected = run.readPage(index, Bytes.EMPTY);
-                cache.offerPage(index, selected);
+                Run.ParsedPage parsed = run.readPage(index, Bytes.EMPTY);
+                cache.offerPage(index, parsed);
+                selected = parsed;
             }
             page = selected;
             pageIndex = index;

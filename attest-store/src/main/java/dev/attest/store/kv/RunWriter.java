@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Run} from entries in ascending key order, in constant memory but for the top index. */
 final class RunWriter {
-    private static final int CHUNKS_PER_PAGE = 32;
+    static final int CHUNKS_PER_PAGE = 32;
     private static final int MAX_PADDING_BYTES = 512;
 
     private final BlockFileWriter file;

@@ -3,18 +3,17 @@ package dev.attest.store.kv;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.MemoryRegion;
 
 /** A Bloom filter that sets 5 bits of one 64-bit word per key: about 0.5% false positives at 16 bits per key. */
 final class WordFilter {
-    private final long[] words;
+    private final byte[] words;
 
     WordFilter(ByteReader input) {
-        words = new long[input.readVarIntAtMost(input.getRemaining() / 8)];
+        words = input.readBytes(8 * input.readVarIntAtMost(input.getRemaining() / 8));
         if (words.length == 0) {
             throw new CorruptionException("a run filter is empty");
-        }
-        for (int index = 0; index < words.length; index++) {
-            words[index] = input.readLong();
         }
     }
 
@@ -31,11 +30,18 @@ final class WordFilter {
 
     boolean mayContain(long keyHash) {
         long mask = computeMask(keyHash);
-        return (words[computeWordIndex(keyHash, words.length)] & mask) == mask;
+        return (Bytes.getLong(words, 8 * computeWordIndex(keyHash, words.length / 8)) & mask) == mask;
     }
 
-    long getMemoryBytes() {
-        return 32 + 8L * words.length;
+    /** Tests a copy of {@link #getWords} at {@code position} of {@code region}. A released region excludes no key. */
+    static boolean mayContain(MemoryRegion region, long position, int byteCount, long keyHash) {
+        long mask = computeMask(keyHash);
+        return (region.getLong(Math.toIntExact(position / 8 + computeWordIndex(keyHash, byteCount / 8))) & mask) == mask
+                || !region.isValid();
+    }
+
+    byte[] getWords() {
+        return words;
     }
 
     private static int computeWordIndex(long keyHash, int wordCount) {

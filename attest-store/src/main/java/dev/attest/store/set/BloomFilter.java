@@ -3,10 +3,10 @@ package dev.attest.store.set;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.table.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.LongBuffer;
-import java.util.Arrays;
 
 /**
  * A blocked Bloom filter with 16 bits per entry. A hash selects one line of 8 words and one bit in each word. A file block
@@ -15,8 +15,10 @@ import java.util.Arrays;
  * <p>Memory can hold just the first {@link #getWordCount} words of each line: every word that is left out saves an eighth
  * of the memory and multiplies the false positive rate, 0.09% with all words, by about 2.4. With a fractional count, that
  * share of the lines has one more word.
+ *
+ * <p>The words are outside the heap. An answer counts only if {@link #isValid} returns true afterwards.
  */
-final class BloomFilter implements FilterBuilder {
+final class BloomFilter {
     static final int WORDS_PER_LINE = 8;
     static final int LINE_BYTES = 8 * WORDS_PER_LINE;
     static final int LINES_PER_BLOCK = BlockFile.PAYLOAD_BYTES / LINE_BYTES;
@@ -25,6 +27,8 @@ final class BloomFilter implements FilterBuilder {
     static final double FALSE_POSITIVE_RATE_PER_WORD = 0.4;
 
     private static final int ENTRIES_PER_LINE = 32;
+    private static final ThreadLocal<byte[]> LINES =
+            ThreadLocal.withInitial(() -> new byte[LINES_PER_BLOCK * LINE_BYTES]);
 
     private final int lineCount;
     private final double wordCount;
@@ -32,22 +36,15 @@ final class BloomFilter implements FilterBuilder {
     /** The first lines, which have one word more than {@link #minWordCount}. */
     private final int longLineCount;
 
-    private final long[] words;
+    private final MemoryRegion words;
 
-    private BloomFilter(int lineCount, double wordCount) {
+    /** The filter is complete after {@link #appendBlock} for each of its blocks. */
+    BloomFilter(int lineCount, double wordCount, MemoryAccount memory) {
         this.lineCount = lineCount;
         this.wordCount = wordCount;
         minWordCount = (int) wordCount;
         longLineCount = (int) (lineCount * (wordCount - minWordCount));
-        words = new long[Math.multiplyExact(lineCount, minWordCount) + longLineCount];
-    }
-
-    static BloomFilter forEntryCount(long entryCount) {
-        return new BloomFilter(computeLineCount(entryCount), WORDS_PER_LINE);
-    }
-
-    static BloomFilter forOneBlock() {
-        return new BloomFilter(LINES_PER_BLOCK, WORDS_PER_LINE);
+        words = memory.createRegion(8L * (Math.multiplyExact(lineCount, minWordCount) + longLineCount));
     }
 
     static int computeLineCount(long entryCount) {
@@ -55,8 +52,8 @@ final class BloomFilter implements FilterBuilder {
     }
 
     /** Reads the first {@code wordCount} words of each line of a run's filter. */
-    static BloomFilter readFrom(BlockFile file, RunLayout layout, double wordCount) {
-        BloomFilter filter = new BloomFilter(layout.filterLineCount(), wordCount);
+    static BloomFilter readFrom(BlockFile file, RunLayout layout, double wordCount, MemoryAccount memory) {
+        BloomFilter filter = new BloomFilter(layout.filterLineCount(), wordCount, memory);
         long firstBlock = layout.dataBlockCount();
         file.scanBlocks(
                 firstBlock,
@@ -69,10 +66,15 @@ final class BloomFilter implements FilterBuilder {
     static boolean mayContain(BlockFile file, RunLayout layout, long hash, byte[] block) {
         int line = getLine(hash, layout.filterLineCount());
         file.readBlock((long) layout.dataBlockCount() + line / LINES_PER_BLOCK, block);
+        return testLine(block, line % LINES_PER_BLOCK * LINE_BYTES, WORDS_PER_LINE, hash);
+    }
+
+    /** Tests {@code hash} against the first {@code wordCount} words of its line, which starts at {@code offset}. */
+    static boolean testLine(byte[] block, int offset, int wordCount, long hash) {
         long selector = getSelector(hash);
         long result = 1;
-        for (int word = 0; word < WORDS_PER_LINE; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
-            result &= Bytes.getLong(block, line % LINES_PER_BLOCK * LINE_BYTES + 8 * word) >>> selector;
+        for (int word = 0; word < wordCount; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
+            result &= Bytes.getLong(block, offset + 8 * word) >>> selector;
         }
         return result != 0;
     }
@@ -82,8 +84,7 @@ final class BloomFilter implements FilterBuilder {
         return (hash * 0x9E3779B97F4A7C15L) >>> 16;
     }
 
-    @Override
-    public int getLineCount() {
+    int getLineCount() {
         return lineCount;
     }
 
@@ -96,7 +97,15 @@ final class BloomFilter implements FilterBuilder {
         return minWordCount;
     }
 
-    long[] getWords() {
+    boolean isValid() {
+        return words.isValid();
+    }
+
+    void release() {
+        words.release();
+    }
+
+    MemoryRegion getWords() {
         return words;
     }
 
@@ -113,77 +122,69 @@ final class BloomFilter implements FilterBuilder {
         return minWordCount + (line < longLineCount ? 1 : 0);
     }
 
-    /** Adds to a filter that has all words. */
-    @Override
-    public void addHash(long hash) {
-        addToLine(getLine(hash, lineCount), hash);
-    }
-
-    void addToLine(int line, long hash) {
-        int offset = line * WORDS_PER_LINE;
-        long selector = getSelector(hash);
-        for (int word = 0; word < WORDS_PER_LINE; word++) {
-            words[offset + word] |= 1L << (selector >>> (SELECTOR_BITS_PER_WORD * word));
-        }
-    }
-
     boolean mayContain(long hash) {
         int offset = getOffset(hash);
         long selector = getSelector(hash);
         long result = 1;
         int lineLength = getLineLength(getLine(hash, lineCount));
         for (int word = 0; word < lineLength; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
-            result &= words[offset + word] >>> selector;
+            result &= words.getLong(offset + word) >>> selector;
         }
         return result != 0;
     }
 
-    /** Returns a filter with the first {@code newWordCount} words of each line. */
-    BloomFilter truncateLines(double newWordCount) {
-        BloomFilter result = new BloomFilter(lineCount, newWordCount);
-        for (int line = 0; line < lineCount; line++) {
-            result.copyLine(words, getLineOffset(line), line);
+    /** Returns a copy with the first {@code newWordCount} words of each line. It counts only if this one is still valid. */
+    BloomFilter truncateLines(double newWordCount, MemoryAccount memory) {
+        BloomFilter result = new BloomFilter(lineCount, newWordCount, memory);
+        ByteBuffer kept = ByteBuffer.wrap(LINES.get()).order(ByteOrder.LITTLE_ENDIAN);
+        for (int firstLine = 0; firstLine < lineCount; firstLine += LINES_PER_BLOCK) {
+            kept.clear();
+            for (int line = firstLine; line < getBlockEnd(firstLine); line++) {
+                for (int word = 0; word < result.getLineLength(line); word++) {
+                    kept.putLong(words.getLong(getLineOffset(line) + word));
+                }
+            }
+            result.words.appendBytes(kept, 0, kept.position());
         }
         return result;
     }
 
     /** Writes a filter that has all words, from a block boundary. */
-    @Override
-    public void writeTo(BlockFileWriter output) {
-        byte[] block = new byte[BlockFile.PAYLOAD_BYTES];
-        for (int offset = 0; offset < words.length; offset += LINES_PER_BLOCK * WORDS_PER_LINE) {
-            int blockWordCount = Math.min(LINES_PER_BLOCK * WORDS_PER_LINE, words.length - offset);
-            wrapWords(block).put(words, offset, blockWordCount);
-            Arrays.fill(block, 8 * blockWordCount, block.length, (byte) 0);
-            output.write(block, 0, block.length);
+    void writeTo(BlockFileWriter output) {
+        byte[] block = LINES.get();
+        for (int firstLine = 0; firstLine < lineCount; firstLine += LINES_PER_BLOCK) {
+            int byteCount = (getBlockEnd(firstLine) - firstLine) * LINE_BYTES;
+            words.readBytes((long) firstLine * LINE_BYTES, block, byteCount);
+            output.write(block, 0, byteCount);
+            output.padToBlock();
         }
+        words.requireValid();
+    }
+
+    /** Appends the file block at {@code offset} of {@code source}. */
+    void appendBlock(ByteBuffer source, int offset, int firstLine) {
+        if (minWordCount == WORDS_PER_LINE) {
+            words.appendBytes(source, offset, (getBlockEnd(firstLine) - firstLine) * LINE_BYTES);
+            return;
+        }
+        byte[] lines = LINES.get();
+        source.get(offset, lines);
+        int byteCount = 0;
+        for (int line = firstLine; line < getBlockEnd(firstLine); line++) {
+            System.arraycopy(lines, (line - firstLine) * LINE_BYTES, lines, byteCount, 8 * getLineLength(line));
+            byteCount += 8 * getLineLength(line);
+        }
+        words.appendBytes(ByteBuffer.wrap(lines), 0, byteCount);
     }
 
     private void decodeChunk(int firstBlock, ByteBuffer chunk) {
-        LongBuffer source = chunk.duplicate().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
-        long[] lines = new long[LINES_PER_BLOCK * WORDS_PER_LINE];
-        int firstLine = firstBlock * LINES_PER_BLOCK;
-        for (int start = 0; start < source.limit(); start += BlockFile.BLOCK_BYTES / 8, firstLine += LINES_PER_BLOCK) {
-            int blockWordCount = Math.min(LINES_PER_BLOCK, lineCount - firstLine) * WORDS_PER_LINE;
-            if (wordCount == WORDS_PER_LINE) {
-                source.get(start, words, firstLine * WORDS_PER_LINE, blockWordCount);
-            } else {
-                source.get(start, lines, 0, blockWordCount);
-                for (int line = 0; line * WORDS_PER_LINE < blockWordCount; line++) {
-                    copyLine(lines, line * WORDS_PER_LINE, firstLine + line);
-                }
-            }
+        for (int index = 0; index * BlockFile.BLOCK_BYTES < chunk.limit(); index++) {
+            appendBlock(chunk, index * BlockFile.BLOCK_BYTES, (firstBlock + index) * LINES_PER_BLOCK);
         }
     }
 
-    private void copyLine(long[] source, int sourceOffset, int line) {
-        System.arraycopy(source, sourceOffset, words, getLineOffset(line), getLineLength(line));
-    }
-
-    private static LongBuffer wrapWords(byte[] array) {
-        return ByteBuffer.wrap(array, 0, LINES_PER_BLOCK * LINE_BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer();
+    private int getBlockEnd(int firstLine) {
+        return Math.min(lineCount, firstLine + LINES_PER_BLOCK);
     }
 
     /** Ascends with the hash prefix, so that a run fills its filter sequentially. */

@@ -18,7 +18,7 @@ final class FilterAllocation {
     private static final int DIVIDED_WORD_COUNT = 3;
 
     private final MemoryAccount memory;
-    private final long maxFilterBytes;
+    private long maxFilterBytes;
     private List<Run> runs = List.of();
     private double[] wordCounts = {};
     private long demandBytes;
@@ -29,12 +29,12 @@ final class FilterAllocation {
     /** The memory that allows one more word in some run. */
     private double nextBytes = Double.POSITIVE_INFINITY;
 
-    FilterAllocation(MemoryAccount memory, long maxFilterBytes) {
-        this.maxFilterBytes = maxFilterBytes;
+    FilterAllocation(MemoryAccount memory) {
         this.memory = memory;
     }
 
-    void setRuns(List<Run> newRuns) {
+    void setRuns(List<Run> newRuns, long newMaxFilterBytes) {
+        maxFilterBytes = newMaxFilterBytes;
         runs = newRuns;
         long newDemandBytes = 0;
         usableBytes = 0;

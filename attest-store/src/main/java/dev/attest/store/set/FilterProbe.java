@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.memory.MemoryRegion;
 import java.util.Arrays;
 
 /**
@@ -55,19 +56,18 @@ final class FilterProbe {
     }
 
     private int testCommonWords(BloomFilter filter) {
-        long[] words = filter.getWords();
+        MemoryRegion words = filter.getWords();
         for (int index = 0; index < size; index++) {
             offsets[index] = filter.getOffset(hashes[start + index]);
         }
         for (int index = 0; index < size; index++) {
-            firstWords[index] = words[offsets[index]];
+            firstWords[index] = words.getLong(offsets[index]);
         }
         int count = 0;
         for (int index = 0; index < size; index++) {
             survivors[count] = index;
             count += (int) (firstWords[index] >>> selectors[index]) & 1;
         }
-        // Arrays are not aligned to cache lines, so a later word can be another miss; few hashes get that far.
         for (int word = 1; word < filter.getMinWordCount() && count > 0; word++) {
             count = testWord(words, word, count);
         }
@@ -79,13 +79,13 @@ final class FilterProbe {
         return start + survivors[survivorIndex];
     }
 
-    private int testWord(long[] words, int word, int survivorCount) {
+    private int testWord(MemoryRegion words, int word, int survivorCount) {
         int shift = word * BloomFilter.SELECTOR_BITS_PER_WORD;
         int count = 0;
         for (int position = 0; position < survivorCount; position++) {
             int index = survivors[position];
             survivors[count] = index;
-            count += (int) (words[offsets[index] + word] >>> (selectors[index] >>> shift)) & 1;
+            count += (int) (words.getLong(offsets[index] + word) >>> (selectors[index] >>> shift)) & 1;
         }
         return count;
     }

@@ -1,6 +1,7 @@
 package dev.attest.store.set;
 
 import dev.attest.store.table.JobContext;
+import dev.attest.store.table.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the entries of an {@link EntryLog} that are at or above an expiry floor to one run. */
@@ -20,14 +21,15 @@ final class LogFlusher {
     }
 
     /** {@code log} must have a stamp of at least {@code expiryFloor}. */
-    static Run flushLog(EntryLog log, long expiryFloor, @Nullable BucketDigests digests, JobContext context) {
+    static Run flushLog(
+            EntryLog log, long expiryFloor, @Nullable BucketDigests digests, MemoryAccount memory, JobContext context) {
         RunWriter writer = new RunWriter(
                 context.createFile(),
                 Math.max(expiryFloor, log.getMinStamp()),
                 log.getMaxStamp(),
                 log.getTally(),
                 log.getKeys().getKeyCount(),
-                BloomFilter.forEntryCount(log.getEntryCount()));
+                FilterBuilder.forUnsortedHashes(log.getEntryCount(), memory));
         LogFlusher flusher = new LogFlusher(log, writer, expiryFloor);
         LogSorter sorter = new LogSorter(log);
         while (sorter.sortNextPartition()) {
@@ -35,7 +37,7 @@ final class LogFlusher {
             flusher.writeEntries(sorter.getArray(), sorter.getOrder(), sorter.getEntryCount());
         }
         sorter.releaseArray();
-        return writer.finishRun(digests);
+        return writer.finishRun(digests, memory);
     }
 
     private void writeEntries(byte[] entries, long[] order, int entryCount) {

@@ -33,10 +33,13 @@ record MergePolicy(int fanIn, long maxEntryCount) {
 
     private static final long MAX_RUN_ENTRY_COUNT = 1 << 28;
 
-    static MergePolicy forOptions(StoreOptions options) {
+    /** {@code growthBytes} is the memory that filters have beyond the budget. */
+    static MergePolicy forOptions(StoreOptions options, long growthBytes) {
         return new MergePolicy(
                 Math.min(MAX_INPUT_COUNT, options.mergeFanIn()),
-                Math.max(2 * SMALL_RUN_ENTRY_COUNT, Math.min(MAX_RUN_ENTRY_COUNT, options.memoryBudgetBytes() / 32)));
+                Math.max(
+                        2 * SMALL_RUN_ENTRY_COUNT,
+                        Math.min(MAX_RUN_ENTRY_COUNT, (options.memoryBudgetBytes() + growthBytes) / 32)));
     }
 
     /** Bounds one filter in memory, which exists twice while its size changes: twice that of {@code maxEntryCount}. */

@@ -6,7 +6,9 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.table.MemoryAccount;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable file of entries, with the parts of it that are in memory. Creating it reads nothing. Thread-safe. */
@@ -19,7 +21,7 @@ final class Run {
 
     /**
      * A filter exists twice while its size changes, and all tasks follow the same share. So that this cannot exhaust the
-     * heap, only one filter above this length grows at a time, and one shrinks.
+     * memory, only one filter above this word count grows at a time, and one shrinks.
      */
     private static final int LARGE_FILTER_LENGTH = (4 << 20) / Long.BYTES;
 
@@ -29,28 +31,35 @@ final class Run {
     private final BlockFile file;
     private final RunLayout layout;
     private final EntryFormat format;
+    private final MemoryAccount memory;
     private final Object filterLock = new Object();
     private @Nullable CollisionSearch collisionSearch;
     private volatile @Nullable RunIndex index;
-    private volatile @Nullable BloomFilter filter;
+    private final AtomicReference<@Nullable BloomFilter> filter;
 
     /** Null for a run of format version 1, until it has been scanned. */
     private volatile @Nullable BucketDigests digests;
 
-    Run(BlockFile file, RunLayout layout, @Nullable BucketDigests digests, @Nullable BloomFilter filter) {
+    Run(
+            BlockFile file,
+            RunLayout layout,
+            @Nullable BucketDigests digests,
+            @Nullable BloomFilter filter,
+            MemoryAccount memory) {
+        this.memory = memory;
         this.digests = digests;
         this.file = file;
         this.layout = layout;
         this.format = layout.getEntryFormat();
-        this.filter = filter;
+        this.filter = new AtomicReference<>(filter);
     }
 
-    static Run readFrom(ByteReader input, BlockFile file, FormatVersion version) {
+    static Run readFrom(ByteReader input, BlockFile file, FormatVersion version, MemoryAccount memory) {
         RunLayout layout = RunLayout.readFrom(input, file);
         BucketDigests digests =
                 version != FormatVersion.V1 && input.readVarIntAtMost(1) == 1 ? BucketDigests.readFrom(input) : null;
         file.verifyLabel(output -> layout.writeWithDigests(output, digests));
-        return new Run(file, layout, digests, null);
+        return new Run(file, layout, digests, null, memory);
     }
 
     void writeTo(ByteWriter output, FormatVersion version) {
@@ -80,6 +89,10 @@ final class Run {
         return scanned;
     }
 
+    MemoryAccount getMemory() {
+        return memory;
+    }
+
     BlockFile getFile() {
         return file;
     }
@@ -94,17 +107,17 @@ final class Run {
 
     @Nullable
     BloomFilter getFilter() {
-        return filter;
+        return filter.get();
     }
 
     double getFilterWordCount() {
-        BloomFilter current = filter;
+        BloomFilter current = filter.get();
         return current == null ? 0 : current.getWordCount();
     }
 
     /** Keeps at least {@code wordCount} words of each filter line in memory. Waits for another thread's load. */
     void loadFilter(double wordCount) {
-        BloomFilter current = filter;
+        BloomFilter current = filter.get();
         if (current != null && isLarge(current)) {
             synchronized (GROWTH_LOCK) {
                 readFilter(wordCount);
@@ -115,24 +128,46 @@ final class Run {
     }
 
     private static boolean isLarge(BloomFilter filter) {
-        return filter.getWords().length > LARGE_FILTER_LENGTH;
+        return filter.getLineCount() * filter.getWordCount() > LARGE_FILTER_LENGTH;
     }
 
     private void readFilter(double wordCount) {
         synchronized (filterLock) {
             if (getFilterWordCount() < wordCount) {
-                filter = BloomFilter.readFrom(file, layout, wordCount);
+                replaceFilter(BloomFilter.readFrom(file, layout, wordCount, memory));
             }
         }
     }
 
     /** Keeps at most {@code wordCount} words of each filter line in memory. */
     void truncateFilter(double wordCount) {
-        BloomFilter current = filter;
+        BloomFilter current = filter.get();
         if (current != null && current.getWordCount() > wordCount) {
             synchronized (isLarge(current) ? TRUNCATION_LOCK : current) {
-                filter = wordCount == 0 ? null : current.truncateLines(wordCount);
+                BloomFilter truncated = wordCount == 0 ? null : current.truncateLines(wordCount, memory);
+                if (current.isValid()) {
+                    replaceFilter(truncated);
+                } else if (truncated != null) {
+                    truncated.release();
+                }
             }
+        }
+    }
+
+    private void replaceFilter(@Nullable BloomFilter next) {
+        BloomFilter previous = filter.getAndSet(next);
+        if (previous != null) {
+            previous.release();
+        }
+    }
+
+    /** Frees the filter and the index. */
+    synchronized void releaseMemory() {
+        replaceFilter(null);
+        RunIndex current = index;
+        index = null;
+        if (current != null) {
+            current.release();
         }
     }
 
@@ -174,7 +209,7 @@ final class Run {
     private synchronized RunIndex readIndex() {
         RunIndex current = index;
         if (current == null) {
-            current = new RunIndex(file, layout);
+            current = new RunIndex(file, layout, memory);
             index = current;
         }
         return current;

@@ -7,9 +7,19 @@ final class RunAudit {
     private RunAudit() {}
 
     static void verifyRun(Run run, PairHasher hasher) {
+        BloomFilter filter =
+                BloomFilter.readFrom(run.getFile(), run.getLayout(), BloomFilter.WORDS_PER_LINE, run.getMemory());
+        try {
+            verifyEntries(run, hasher, filter);
+            filter.getWords().requireValid();
+        } finally {
+            filter.release();
+        }
+    }
+
+    private static void verifyEntries(Run run, PairHasher hasher, BloomFilter filter) {
         RunLayout layout = run.getLayout();
         String name = run.getFile().getReference().getFileName();
-        BloomFilter filter = BloomFilter.readFrom(run.getFile(), layout, BloomFilter.WORDS_PER_LINE);
         RunIndex index = run.loadIndex();
         RunCursor entry = new RunCursor(run, hasher);
         KeyDictionary keys = entry.keys;

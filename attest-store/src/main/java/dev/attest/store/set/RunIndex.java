@@ -3,6 +3,9 @@ package dev.attest.store.set;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
+import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.table.MemoryAccount;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,43 +19,65 @@ final class RunIndex {
 
     private final BlockFile file;
     private final RunLayout layout;
-    private final int[] firstPrefixes;
-    /** The dictionary offset of each group of keys, and then the dictionary's length. */
-    private final int[] groupOffsets;
+    /** The first prefix of each data block, and then the dictionary offset of each group of keys. */
+    private final MemoryRegion index;
 
-    private final byte @Nullable [] dictionary;
+    private final @Nullable MemoryRegion dictionary;
 
-    RunIndex(BlockFile file, RunLayout layout) {
+    RunIndex(BlockFile file, RunLayout layout, MemoryAccount memory) {
         this.file = file;
         this.layout = layout;
+        int dictionaryBytes = getResidentDictionaryBytes(layout);
         ByteReader input = file.read(
-                layout.getIndexStart() - getResidentDictionaryBytes(layout), Math.toIntExact(getHeapBytes(layout)));
-        dictionary = getResidentDictionaryBytes(layout) > 0 ? input.readBytes(layout.dictionaryBytes()) : null;
-        firstPrefixes = new int[layout.dataBlockCount()];
-        Arrays.setAll(firstPrefixes, block -> input.readInt());
-        groupOffsets = new int[input.getRemaining() / 4 + 1];
-        Arrays.setAll(groupOffsets, group -> input.getRemaining() > 0 ? input.readInt() : layout.dictionaryBytes());
+                layout.getIndexStart() - dictionaryBytes, Math.toIntExact(getMemoryBytes(layout)), BLOCKS.get());
+        dictionary = dictionaryBytes > 0 ? copyToRegion(input, dictionaryBytes, memory) : null;
+        index = copyToRegion(input, input.getRemaining(), memory);
     }
 
-    static long getHeapBytes(RunLayout layout) {
+    private static MemoryRegion copyToRegion(ByteReader input, int byteCount, MemoryAccount memory) {
+        MemoryRegion region = memory.createRegion(byteCount);
+        region.appendBytes(ByteBuffer.wrap(input.getArray()), input.skip(byteCount), byteCount);
+        return region;
+    }
+
+    void release() {
+        index.release();
+        if (dictionary != null) {
+            dictionary.release();
+        }
+    }
+
+    static long getMemoryBytes(RunLayout layout) {
         return getResidentDictionaryBytes(layout) + layout.getIndexBytes();
     }
 
     int getFirstPrefix(int blockIndex) {
-        return firstPrefixes[blockIndex];
+        return getEntry(blockIndex);
+    }
+
+    private int getEntry(int entryIndex) {
+        int value = index.getInt(entryIndex);
+        index.requireValid();
+        return value;
+    }
+
+    private int getGroupOffset(int group) {
+        return group * RunLayout.KEYS_PER_GROUP < layout.keyCount()
+                ? getEntry(layout.dataBlockCount() + group)
+                : layout.dictionaryBytes();
     }
 
     /** Returns the last data block that starts at or below {@code prefix}, or -1. */
     int findLastBlock(int prefix) {
         // Prefixes are uniform, so a narrow range around the interpolated block nearly always holds the result.
-        int estimate = (int) (((long) prefix * firstPrefixes.length) >>> 31);
-        int low = estimate >= 32 && firstPrefixes[estimate - 32] <= prefix ? estimate - 32 : 0;
-        int high = estimate + 32 < firstPrefixes.length && firstPrefixes[estimate + 32] > prefix
+        int estimate = (int) (((long) prefix * layout.dataBlockCount()) >>> 31);
+        int low = estimate >= 32 && getFirstPrefix(estimate - 32) <= prefix ? estimate - 32 : 0;
+        int high = estimate + 32 < layout.dataBlockCount() && getFirstPrefix(estimate + 32) > prefix
                 ? estimate + 32
-                : firstPrefixes.length;
+                : layout.dataBlockCount();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (firstPrefixes[middle] <= prefix) {
+            if (getFirstPrefix(middle) <= prefix) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -67,15 +92,19 @@ final class RunIndex {
     }
 
     byte[] readKey(int keyCode) {
-        int start = groupOffsets[keyCode / RunLayout.KEYS_PER_GROUP];
-        int end = groupOffsets[keyCode / RunLayout.KEYS_PER_GROUP + 1];
+        int start = getGroupOffset(keyCode / RunLayout.KEYS_PER_GROUP);
+        int end = getGroupOffset(keyCode / RunLayout.KEYS_PER_GROUP + 1);
         if (start < 0 || start > end || end > layout.dictionaryBytes()) {
             throw new CorruptionException("%s has keys from byte %d to %d of a dictionary of %d bytes"
                     .formatted(file.getReference().getFileName(), start, end, layout.dictionaryBytes()));
         }
-        ByteReader input = dictionary != null
-                ? new ByteReader(dictionary, start, end)
-                : file.read(layout.getDictionaryStart() + start, end - start, BLOCKS.get());
+        ByteReader input;
+        if (dictionary == null) {
+            input = file.read(layout.getDictionaryStart() + start, end - start, BLOCKS.get());
+        } else {
+            input = new ByteReader(dictionary.copyBytes(start, end - start));
+            dictionary.requireValid();
+        }
         for (int skipCount = keyCode % RunLayout.KEYS_PER_GROUP; skipCount > 0; skipCount--) {
             input.skip(input.readVarInt());
         }

@@ -1,6 +1,7 @@
 package dev.attest.store.set;
 
 import dev.attest.store.table.JobContext;
+import dev.attest.store.table.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -59,16 +60,16 @@ final class RunMerger {
             maxStamp = Math.max(maxStamp, run.getLayout().maxStamp());
         }
         Tally tally = RunSet.sumTallies(runs);
+        MemoryAccount memory = runs.get(0).getMemory();
         RunWriter writer = new RunWriter(
                 context.createFile(),
                 Math.max(expiryFloor, minStamp),
                 maxStamp,
                 tally,
                 countKeys(cursors),
-                tally.count() <= maxResidentEntryCount
-                        ? BloomFilter.forEntryCount(tally.count())
-                        : new SpilledFilter(tally.count(), context.createFile()));
-        return new RunMerger(cursors, writer, expiryFloor).writeRun(digests);
+                FilterBuilder.forSortedHashes(
+                        tally.count(), memory, tally.count() <= maxResidentEntryCount ? null : context.createFile()));
+        return new RunMerger(cursors, writer, expiryFloor).writeRun(digests, memory);
     }
 
     /** Counts the distinct dictionary keys, up to the limit of a run. */
@@ -85,13 +86,13 @@ final class RunMerger {
         return union.getKeyCount();
     }
 
-    private Run writeRun(@Nullable BucketDigests digests) {
+    private Run writeRun(@Nullable BucketDigests digests, MemoryAccount memory) {
         while (tree[1] != EXHAUSTED) {
             hashCount = 0;
             mergeEntries();
             writer.addHashes(hashes, hashCount);
         }
-        return writer.finishRun(digests);
+        return writer.finishRun(digests, memory);
     }
 
     private void mergeEntries() {

@@ -33,8 +33,10 @@ final class RunProbe {
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
             BloomFilter filter = runs.get(runIndex).getFilter();
             int count = filter == null ? size : filterProbe.testFilter(filter);
-            for (int index = 0; index < count; index++) {
-                addCandidate(runIndex, filter == null ? start + index : filterProbe.getSurvivor(index));
+            // A load can have replaced the filter meanwhile.
+            boolean isFiltered = filter != null && filter.isValid();
+            for (int index = 0; index < (isFiltered ? count : size); index++) {
+                addCandidate(runIndex, isFiltered ? filterProbe.getSurvivor(index) : start + index);
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.attest.store.set;
 
 import dev.attest.store.FormatVersion;
+import dev.attest.store.StoreOptions;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -23,7 +24,7 @@ final class RunSet {
     private record FilterLoad(Run run, double wordCount) {}
 
     private final MemoryAccount memory;
-    private final MergePolicy policy;
+    private final StoreOptions options;
     private final FilterAllocation filters;
     private List<Run> runs = List.of();
     /** The entries that no run holds: expired, or inserted before a rebuild began. */
@@ -35,17 +36,17 @@ final class RunSet {
 
     private boolean wasComplete;
 
-    RunSet(MemoryAccount memory, MergePolicy policy) {
-        this.policy = policy;
+    RunSet(MemoryAccount memory, StoreOptions options) {
+        this.options = options;
         this.memory = memory;
-        filters = new FilterAllocation(memory, policy.getMaxFilterBytes());
+        filters = new FilterAllocation(memory);
     }
 
     void readFrom(ByteReader input, List<BlockFile> files, FormatVersion version) {
         retired = Tally.readFrom(input);
         List<Run> opened = new ArrayList<>();
         for (BlockFile file : files) {
-            opened.add(Run.readFrom(input, file, version));
+            opened.add(Run.readFrom(input, file, version, memory));
         }
         setRuns(opened);
     }
@@ -58,6 +59,10 @@ final class RunSet {
     /** The result is never modified. */
     List<Run> getRuns() {
         return runs;
+    }
+
+    MemoryAccount getMemory() {
+        return memory;
     }
 
     Tally getRetired() {
@@ -89,6 +94,7 @@ final class RunSet {
             next.add(added);
             retired = retired.minus(added.getLayout().tally());
         }
+        removed.forEach(Run::releaseMemory);
         setRuns(next);
     }
 
@@ -131,6 +137,7 @@ final class RunSet {
         if (!expired.isEmpty()) {
             return new RunJob(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
         }
+        MergePolicy policy = createPolicy();
         List<Run> inputs =
                 policy.selectRuns(runs, flushed, lastFlushedStamp, isComplete, memory.getActiveElasticShare());
         if (inputs.isEmpty()) {
@@ -168,12 +175,16 @@ final class RunSet {
         memory.reserve(sumIndexBytes(next) - sumIndexBytes(runs));
         runs = List.copyOf(next);
         isIdle = false;
-        filters.setRuns(runs);
+        filters.setRuns(runs, createPolicy().getMaxFilterBytes());
+    }
+
+    private MergePolicy createPolicy() {
+        return MergePolicy.forOptions(options, memory.getPoolGrowthBytes());
     }
 
     private static long sumIndexBytes(List<Run> runs) {
         return runs.stream()
-                .mapToLong(run -> RunIndex.getHeapBytes(run.getLayout()))
+                .mapToLong(run -> RunIndex.getMemoryBytes(run.getLayout()))
                 .sum();
     }
 }

@@ -4,6 +4,7 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.table.MemoryAccount;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -119,16 +120,14 @@ final class RunWriter {
     }
 
     void addHashes(long[] hashes, int hashCount) {
-        for (int position = 0; position < hashCount; position++) {
-            filter.addHash(hashes[position]);
-        }
+        filter.addHashes(hashes, hashCount);
     }
 
     /** Completes and syncs the file, which must have an entry. The result keeps a filter that was built in memory. */
-    Run finishRun(@Nullable BucketDigests digests) {
+    Run finishRun(@Nullable BucketDigests digests, MemoryAccount memory) {
         endBlock();
         int dataBlockCount = index.getLength() / 4;
-        filter.writeTo(output);
+        BloomFilter resident = filter.finishFilter(output);
         ByteWriter dictionary = new ByteWriter(keys.getKeyBytes() + keys.getKeyCount());
         for (int code = 0; code < keys.getKeyCount(); code++) {
             if (code % RunLayout.KEYS_PER_GROUP == 0) {
@@ -152,7 +151,8 @@ final class RunWriter {
                 output.finish(digests == null ? null : label -> layout.writeWithDigests(label, digests)),
                 layout,
                 digests,
-                filter instanceof BloomFilter resident ? resident : null);
+                resident,
+                memory);
     }
 
     private void startBlock(int firstPrefix) {

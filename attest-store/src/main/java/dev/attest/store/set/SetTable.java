@@ -60,7 +60,7 @@ final class SetTable implements WindowedSetTable {
         this.hasher = hasher;
         this.fileSystem = fileSystem;
         subject = "windowed set " + context.name();
-        runs = new RunSet(context.indexMemory(), MergePolicy.forOptions(context.options()));
+        runs = new RunSet(context.indexMemory(), context.options());
         memtable = new Memtable(hasher);
     }
 
@@ -277,7 +277,7 @@ final class SetTable implements WindowedSetTable {
                 log.getLength(),
                 context -> log.getMaxStamp() < expiryFloor
                         ? null
-                        : LogFlusher.flushLog(log, expiryFloor, digests, context),
+                        : LogFlusher.flushLog(log, expiryFloor, digests, runs.getMemory(), context),
                 run -> {
                     runs.addFlushedRun(run, consumed);
                     frozenMemtable = null;

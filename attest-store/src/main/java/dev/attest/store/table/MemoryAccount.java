@@ -1,5 +1,9 @@
 package dev.attest.store.table;
 
+import dev.attest.store.memory.MemoryRegion;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** One task's use of a {@link MemoryPool}. Closing or wiping the task releases all of it. Thread-safe. */
 public final class MemoryAccount implements AutoCloseable {
     /** In a severe shortage standby accounts, which serve no lookups, share only the elastic memory that the active ones leave. */
@@ -9,6 +13,7 @@ public final class MemoryAccount implements AutoCloseable {
     }
 
     private final MemoryPool pool;
+    private final Set<MemoryRegion> regions = ConcurrentHashMap.newKeySet();
     private Priority priority = Priority.STANDBY;
     private long usedBytes;
     private long elasticDemandBytes;
@@ -16,6 +21,18 @@ public final class MemoryAccount implements AutoCloseable {
 
     MemoryAccount(MemoryPool pool) {
         this.pool = pool;
+    }
+
+    /** Returns memory outside the heap, which the caller has reserved or demanded. {@link #close} releases it at the latest. */
+    public MemoryRegion createRegion(long capacityBytes) {
+        MemoryRegion region = new MemoryRegion(capacityBytes, regions::remove);
+        regions.add(region);
+        return region;
+    }
+
+    /** Returns the bytes in the regions that have not been released. */
+    public long getRegionBytes() {
+        return regions.stream().mapToLong(MemoryRegion::getLength).sum();
     }
 
     /** Reserves memory that the caller needs, even above the limit. */
@@ -63,6 +80,11 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.getElasticShare(Priority.ACTIVE);
     }
 
+    /** Returns how far the limit of a growing pool is above its initial value. */
+    public long getPoolGrowthBytes() {
+        return pool.getGrowthBytes();
+    }
+
     /** Returns the bytes to release until the pool is within its limit or this account within its fair share. */
     public synchronized long getExcessBytes() {
         return Math.max(0, Math.min(pool.getUsedBytes() - pool.getLimitBytes(), usedBytes - pool.getFairShareBytes()));
@@ -72,6 +94,7 @@ public final class MemoryAccount implements AutoCloseable {
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
+            regions.forEach(MemoryRegion::release);
             pool.addElasticDemand(priority, -elasticDemandBytes);
             pool.closeAccount(usedBytes);
         }

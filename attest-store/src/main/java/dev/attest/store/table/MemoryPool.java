@@ -1,7 +1,9 @@
 package dev.attest.store.table;
 
+import dev.attest.store.memory.MemoryLimit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,8 +20,13 @@ public final class MemoryPool {
     /** The whole demand, and the margin that a filter needs to grow. */
     private static final double MAX_USEFUL_SHARE = 1.05;
 
-    private final long limitBytes;
-    private final AtomicLong warningThresholdBytes;
+    /** Fits any machine, so a start with less does not spend time on reading the limit. */
+    private static final long SMALL_DEMAND_BYTES = 32 << 20;
+
+    private final long baseLimitBytes;
+    private final LongSupplier maxLimitBytes;
+    private volatile long limitBytes;
+    private final AtomicLong warningThresholdBytes = new AtomicLong();
     private final @Nullable MemoryPool lender;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong activeDemandBytes = new AtomicLong();
@@ -32,9 +39,36 @@ public final class MemoryPool {
 
     /** Creates a pool that can also use most of what {@code lender} does not need at the moment. */
     public MemoryPool(long limitBytes, @Nullable MemoryPool lender) {
-        this.limitBytes = limitBytes;
+        this(limitBytes, () -> 0, lender);
+    }
+
+    private MemoryPool(long baseLimitBytes, LongSupplier maxLimitBytes, @Nullable MemoryPool lender) {
+        this.baseLimitBytes = baseLimitBytes;
+        this.maxLimitBytes = maxLimitBytes;
         this.lender = lender;
-        warningThresholdBytes = new AtomicLong((long) (1.5 * limitBytes));
+        limitBytes = baseLimitBytes;
+    }
+
+    /** Creates a pool outside the heap, whose limit follows {@code maxLimitBytes}, unless that returns 0. */
+    public static MemoryPool createGrowingPool(long baseLimitBytes, LongSupplier maxLimitBytes) {
+        return new MemoryPool(baseLimitBytes, maxLimitBytes, null);
+    }
+
+    /** Follows a change of the memory that a {@linkplain #createGrowingPool growing pool} can have. */
+    public void updateLimit() {
+        if (getDemandBytes() > Math.min(baseLimitBytes / 2, SMALL_DEMAND_BYTES)) {
+            long byteCount = maxLimitBytes.getAsLong();
+            limitBytes = MemoryLimit.clampToCapacity(byteCount == 0 ? baseLimitBytes : byteCount);
+        }
+    }
+
+    long getGrowthBytes() {
+        return Math.max(0, limitBytes - baseLimitBytes);
+    }
+
+    /** Returns the memory that all accounts could use. */
+    long getDemandBytes() {
+        return usedBytes.get() + activeDemandBytes.get() + standbyDemandBytes.get();
     }
 
     public MemoryAccount openAccount() {
@@ -65,16 +99,20 @@ public final class MemoryPool {
 
     void addElasticDemand(MemoryAccount.Priority priority, long byteCount) {
         (priority == MemoryAccount.Priority.ACTIVE ? activeDemandBytes : standbyDemandBytes).addAndGet(byteCount);
-        logShortage();
+        if (byteCount > 0) {
+            updateLimit();
+            logShortage();
+        }
     }
 
     /** Warns when lookups become noticeably slower, and again whenever the demand has doubled. */
     private void logShortage() {
         long demandBytes = activeDemandBytes.get();
         long thresholdBytes = warningThresholdBytes.get();
-        if (demandBytes > thresholdBytes && warningThresholdBytes.compareAndSet(thresholdBytes, 2 * demandBytes)) {
+        if (demandBytes > Math.max(thresholdBytes, limitBytes / 2 * 3)
+                && warningThresholdBytes.compareAndSet(thresholdBytes, 2 * demandBytes)) {
             LOG.warn(
-                    "The filters of the running tasks need {} bytes, but the memory budget has {} for them. Lookups are slower until the heap or memory.budget.bytes is raised; see docs/sizing.md",
+                    "The filters of the running tasks need {} bytes, but the memory budget has {} for them. Lookups are slower until the worker has more memory outside its heap; see docs/sizing.md",
                     demandBytes,
                     limitBytes);
         }
@@ -96,7 +134,7 @@ public final class MemoryPool {
     }
 
     private long getIdleBytes() {
-        return Math.max(0, limitBytes - usedBytes.get() - activeDemandBytes.get() - standbyDemandBytes.get());
+        return Math.max(0, baseLimitBytes - getDemandBytes());
     }
 
     void closeAccount(long byteCount) {

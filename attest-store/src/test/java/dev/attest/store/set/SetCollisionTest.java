@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.StoreOptions;
+import dev.attest.store.table.MemoryAccount;
+import dev.attest.store.table.MemoryPool;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,20 +49,21 @@ class SetCollisionTest {
     @Test
     void aRunWithUnsortedCollisionsIsSearchedWhole() {
         PairBatch pairs = createPairs(new PairHasher(0), 4000);
+        MemoryAccount memory = new MemoryPool(1 << 20).openAccount();
         RunWriter writer = new RunWriter(
                 new SetFixture(100).createFile(),
                 0,
                 0,
                 new Tally(pairs.getSize(), 0),
                 keyCount,
-                BloomFilter.forOneBlock());
+                FilterBuilder.forUnsortedHashes(pairs.getSize(), memory));
         for (int index = 0; index < pairs.getSize(); index++) {
             int keyCode = writer.assignKeyCode(0, pairs.getKey(index), 0, pairs.getKey(index).length);
             writer.writeEntry(
                     0, 0, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
         }
         writer.addHashes(pairs.getHashes(), pairs.getSize());
-        Run run = writer.finishRun(null);
+        Run run = writer.finishRun(null, memory);
 
         assertThat(run.getLayout().dataBlockCount()).isGreaterThan(2 * CollisionSearch.MIN_BLOCK_COUNT);
         for (int index = 0; index < pairs.getSize(); index++) {

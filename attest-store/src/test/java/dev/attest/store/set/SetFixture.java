@@ -31,12 +31,12 @@ final class SetFixture implements JobContext {
     final HeapFileSystem fileSystem = new HeapFileSystem();
     final List<Section> changelog = new ArrayList<>();
     final MemoryPool indexPool;
+    MemoryAccount indexMemory;
     WindowedSetTable table;
     StoreDefinition definition;
 
     private final StoreOptions options;
     private final WindowedSetFactory factory;
-    private MemoryAccount indexMemory;
     private long nextFileId;
     private int frozenCommitCount;
     private int flushedCommitCount;

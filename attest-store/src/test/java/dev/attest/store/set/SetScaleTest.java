@@ -130,6 +130,15 @@ class SetScaleTest {
     }
 
     @Test
+    void mergesAndExpiryReleaseTheMemoryOfTheirRuns() {
+        fixture = new SetFixture(WINDOW);
+        addBatches(128, 1000, batch -> batch * WINDOW / 32);
+
+        assertThat(countFound(idCount - 30_000, idCount, 100)).isEqualTo(300);
+        assertThat(fixture.indexMemory.getRegionBytes()).isBetween(2L * 32_000, 2L * 42_000);
+    }
+
+    @Test
     void lessFilterMemoryCostsReadsButNoAnswers() {
         long[] readCounts = Stream.of(1 << 20, 110_000, 0)
                 .mapToLong(indexBytes -> {
