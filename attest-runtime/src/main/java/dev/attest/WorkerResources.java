@@ -32,7 +32,7 @@ record WorkerResources(
         implements AutoCloseable {
     /** Opens the log and the directory in parallel: both are on the path from a restart to its first result. */
     static WorkerResources open(AttestConfig config, Topics topics) {
-        StoreOptions options = StoreOptions.forMemoryBudget(config.getMemoryBudgetBytes());
+        StoreOptions options = config.createStoreOptions();
         ExecutorService background = Executors.newFixedThreadPool(
                 options.maxConcurrentMerges() + 1 + config.getWorkerSettings().threadCount(), createThreadFactory());
         CompletableFuture<Log> log = CompletableFuture.supplyAsync(() -> KafkaLog.open(config, topics), background);

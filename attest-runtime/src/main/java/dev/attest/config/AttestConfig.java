@@ -13,6 +13,8 @@ import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
 
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.memory.MemoryLimit;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -116,7 +118,7 @@ public final class AttestConfig {
                     0L,
                     atLeast(0),
                     MEDIUM,
-                    "Memory that the stores of all tasks share. 0 means 3/5 of the maximum heap size, or less of a heap below about 1 GB.")
+                    "Memory that the stores of all tasks share, most of it outside the heap. 0 derives it from the heap size and the container's or machine's memory.")
             .define(
                     WRITE_BUFFER_BYTES,
                     LONG,
@@ -257,11 +259,21 @@ public final class AttestConfig {
         return Path.of(values.getString(STATE_DIR));
     }
 
-    public long getMemoryBudgetBytes() {
+    /** Memtables and caches are sized from the heap. Filters and indexes get the rest of {@code memory.budget.bytes}. */
+    public StoreOptions createStoreOptions() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long defaultBytes = computeDefaultBudgetBytes(heapBytes);
         long budgetBytes = values.getLong(MEMORY_BUDGET_BYTES);
-        return budgetBytes > 0
-                ? budgetBytes
-                : computeDefaultBudgetBytes(Runtime.getRuntime().maxMemory());
+        if (budgetBytes == 0) {
+            return StoreOptions.forMemoryBudget(defaultBytes).withMaxIndexBytes(new MemoryLimit());
+        }
+        if (budgetBytes > heapBytes && budgetBytes > MemoryLimit.readProcessLimitBytes()) {
+            throw new ConfigurationException("%s (%d) exceeds the memory of this container or machine (%d)"
+                    .formatted(MEMORY_BUDGET_BYTES, budgetBytes, MemoryLimit.readProcessLimitBytes()));
+        }
+        StoreOptions options = StoreOptions.forMemoryBudget(Math.min(budgetBytes, defaultBytes));
+        long indexBytes = budgetBytes - options.memoryBudgetBytes() + options.getBaseIndexBytes();
+        return options.withMaxIndexBytes(() -> indexBytes);
     }
 
     /** The budget and the other long-lived objects must fit the old generation, which is 3/4 of the heap. */

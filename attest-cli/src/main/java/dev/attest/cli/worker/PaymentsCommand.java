@@ -158,13 +158,6 @@ public final class PaymentsCommand implements Callable<Integer> {
         if (!settings.containsKey(AttestConfig.STATE_DIR)) {
             throw new ConfigurationException("--state-directory is required");
         }
-        AttestConfig config = AttestConfig.of(settings);
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        if (config.getMemoryBudgetBytes() > heapBytes / 4 * 3) {
-            throw new ConfigurationException(
-                    "%s (%d) exceeds 3/4 of the heap (%d): raise the heap, as in JAVA_OPTS=-Xmx4g"
-                            .formatted(AttestConfig.MEMORY_BUDGET_BYTES, config.getMemoryBudgetBytes(), heapBytes));
-        }
-        return config;
+        return AttestConfig.of(settings);
     }
 }

@@ -146,10 +146,10 @@ class CommandLineIT {
         assertThat(runAttest("payments", SERVER_OPTION, stateOption, "--config=" + config)
                         .requireExitCode(2))
                 .contains("producer.acks");
-        Files.writeString(config, "memory.budget.bytes=8000000000");
+        Files.writeString(config, "memory.budget.bytes=8000000000000000");
         assertThat(runAttest("payments", SERVER_OPTION, stateOption, "--config=" + config)
                         .requireExitCode(2))
-                .contains("-Xmx");
+                .contains("memory.budget.bytes", "exceeds the memory");
         assertThat(runAttest("payments", SERVER_OPTION, stateOption, "--application-id=other", "--input=absent")
                         .requireExitCode(2))
                 .contains("absent");
