@@ -10,6 +10,7 @@ import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.MissingSchemaException;
 import dev.attest.store.StateReader;
 import dev.attest.store.UnsupportedFormatException;
@@ -24,19 +25,31 @@ import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Mutates stored bytes and repairs their checksum, so that the mutation reaches the parser. The only allowed failures
  * are those that name bad data, and allocation stays bounded.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass
+@EnumSource(FormatVersion.class)
 class ParserFuzzTest {
     private static final int ITERATION_COUNT = Integer.getInteger("attest.store.fuzzIterations", 1500);
     private static final long MAX_ALLOCATED_BYTES = 64 << 20;
-    private static final PopulatedDisk ORIGINAL = PopulatedDisk.create(4);
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private final FormatVersion version;
+    private final PopulatedDisk original;
     private int refusalCount;
+
+    ParserFuzzTest(FormatVersion version) {
+        this.version = version;
+        original = PopulatedDisk.create(4, version);
+        assertThat(original.log().readFrom(0))
+                .allMatch(committed -> committed.record().getHeader().getVersion() == version);
+    }
 
     static byte[] repairManifest(byte[] manifest) {
         Bytes.putLong(
@@ -47,7 +60,7 @@ class ParserFuzzTest {
     @Test
     void manifestParserRefusesCleanly() {
         runFuzzAttempts(() -> {
-            SimulatedDisk disk = ORIGINAL.disk().copy(0);
+            SimulatedDisk disk = original.disk().copy(0);
             byte[] manifest = disk.readFile(PopulatedDisk.MANIFEST);
             mutateBytes(manifest, 8, manifest.length - 8);
             disk.writeFile(PopulatedDisk.MANIFEST, repairManifest(manifest));
@@ -57,9 +70,9 @@ class ParserFuzzTest {
 
     @Test
     void runParsersRefuseCleanly() {
-        List<Path> runs = PopulatedDisk.listRuns(ORIGINAL.disk());
+        List<Path> runs = PopulatedDisk.listRuns(original.disk());
         runFuzzAttempts(() -> {
-            SimulatedDisk disk = ORIGINAL.disk().copy(0);
+            SimulatedDisk disk = original.disk().copy(0);
             Path run = runs.get(random.nextInt(runs.size()));
             byte[] content = disk.readFile(run);
             int footerStart = content.length - 28;
@@ -82,14 +95,19 @@ class ParserFuzzTest {
 
     @Test
     void commitRecordParserRefusesCleanly() {
-        List<CommittedRecord> records = ORIGINAL.log().readFrom(0);
+        List<CommittedRecord> records = original.log().readFrom(0);
         runFuzzAttempts(() -> {
             CommitRecord record = records.get(random.nextInt(records.size())).record();
             byte[] part = record.encodeParts(1 << 20).get(0);
-            int hashStart = part.length - 4;
+            int hashStart = part.length - (version == FormatVersion.V1 ? 16 : 4);
             mutateBytes(part, 0, random.nextBoolean() ? hashStart : Math.min(hashStart, 200));
-            HashValue128 hash = Hashing.xxh3_128(2).hashBytesTo128Bits(part, 3, hashStart - 3);
-            Bytes.putInt(part, hashStart, (int) hash.getLeastSignificantBits());
+            HashValue128 hash = Hashing.xxh3_128(version.getNumber()).hashBytesTo128Bits(part, 3, hashStart - 3);
+            if (version == FormatVersion.V1) {
+                Bytes.putLong(part, hashStart, hash.getMostSignificantBits());
+                Bytes.putLong(part, hashStart + 8, hash.getLeastSignificantBits());
+            } else {
+                Bytes.putInt(part, hashStart, (int) hash.getLeastSignificantBits());
+            }
             CommitRecordDecoder decoder = new CommitRecordDecoder();
             decoder.useSchemaOf(record.getHeader());
             CommitRecordDecoder.Decoded decoded = decoder.addPart(0, part);
@@ -123,7 +141,7 @@ class ParserFuzzTest {
         try (StoreProcess process = new StoreProcess(disk, 1)) {
             if (process.store.getEvidence().kind() == Evidence.Kind.INTACT) {
                 StateReader reader = process.store.readCommitted();
-                ModelState state = ORIGINAL.log().getLastState();
+                ModelState state = original.log().getLastState();
                 for (String name : ModelState.KEY_VALUE_NAMES) {
                     reader.getKeyValueStore(name).scan(new byte[0], null, 1000);
                     state.getEntries(name).keySet().stream()

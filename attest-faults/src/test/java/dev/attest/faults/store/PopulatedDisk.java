@@ -1,6 +1,7 @@
 package dev.attest.faults.store;
 
 import dev.attest.store.Evidence;
+import dev.attest.store.FormatVersion;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.nio.file.Path;
@@ -13,8 +14,12 @@ record PopulatedDisk(SimulatedDisk disk, ModelLog log) {
     static final Path MANIFEST = StoreProcess.TASK_DIRECTORY.resolve("MANIFEST");
 
     static PopulatedDisk create(long seed) {
+        return create(seed, FormatVersion.V2);
+    }
+
+    static PopulatedDisk create(long seed, FormatVersion version) {
         PopulatedDisk populated = new PopulatedDisk(new SimulatedDisk(seed), new ModelLog());
-        populated.addCommits(seed, 70);
+        populated.addCommits(seed, 70, version);
         return populated;
     }
 
@@ -36,7 +41,12 @@ record PopulatedDisk(SimulatedDisk disk, ModelLog log) {
     }
 
     void addCommits(long seed, int commitCount) {
+        addCommits(seed, commitCount, FormatVersion.V2);
+    }
+
+    private void addCommits(long seed, int commitCount, FormatVersion version) {
         try (StoreProcess process = new StoreProcess(disk, seed)) {
+            process.store.setMinFormatVersion(version);
             new RandomWorkload(process, log, seed, 300).runCommits(commitCount);
             process.drainBackgroundWork();
         }

@@ -1,55 +1,104 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.StoreOptions;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Starts the jobs of all tasks in submission order, within a concurrency limit and an average byte rate. Thread-safe. */
+/**
+ * Starts the background jobs of all tasks by priority, and then in submission order. Each priority has a concurrency limit
+ * and an average byte rate. Thread-safe.
+ */
 final class JobQueue {
-    private record Entry(BackgroundJob job, long costBytes) {}
+    enum Priority {
+        /** Flushes, manifests, deletions and expiry. */
+        CHECKPOINT,
+        /** A verification for which an owner waits. */
+        VERIFICATION,
+        /** Until it ends, an owner's lookups need several reads each. No lower priority starts meanwhile. */
+        OWNER_LOAD,
+        /** Until it ends, an owner's lookups need one read each. No lower priority starts meanwhile. */
+        DEFERRED_LOAD,
+        STANDBY_LOAD,
+        MERGE,
+        SCRUB;
 
-    private final Executor executor;
-    private final int maxRunningCount;
-    private final long bytesPerSecond;
-    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-    private int runningCount;
-    private boolean isPaused;
-
-    /** Negative after a large job, which delays the next one. At most one second of the rate. */
-    private double creditBytes;
-
-    private long refillTimeMs = Long.MIN_VALUE;
-
-    /** No job starts until {@code startDelayMs} after the first {@link #advanceTime}. */
-    JobQueue(Executor executor, int maxRunningCount, long bytesPerSecond, long startDelayMs) {
-        this.executor = executor;
-        this.maxRunningCount = maxRunningCount;
-        this.bytesPerSecond = bytesPerSecond;
-        creditBytes = -(double) startDelayMs * bytesPerSecond / 1000;
+        /** Together these leave a thread for the other priorities. */
+        boolean isDeferrable() {
+            return compareTo(DEFERRED_LOAD) >= 0;
+        }
     }
 
-    void submitJob(BackgroundJob job, long costBytes) {
+    /** Merges and scrubs wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
+    private static final int START_DELAY_DIVISOR = 6;
+
+    /** Deferred loads wait only for the first results. */
+    private static final int LOAD_DELAY_DIVISOR = 20;
+
+    private record Entry(BackgroundJob job, Priority priority, long costBytes) {}
+
+    private final Executor executor;
+    private final TrackingExecutor trackingExecutor;
+    private final List<Lane> lanes;
+    private final int maxDeferrableCount;
+    private int deferrableCount;
+    private boolean isRecovering;
+    private long refillTimeMs = Long.MIN_VALUE;
+
+    /** Start delays count from the first {@link #advanceTime}. */
+    JobQueue(Executor executor, StoreOptions options) {
+        this.executor = executor;
+        trackingExecutor = new TrackingExecutor(executor);
+        maxDeferrableCount = options.maxConcurrentMerges() + 1;
+        lanes = Arrays.stream(Priority.values())
+                .map(priority -> createLane(priority, options))
+                .toList();
+    }
+
+    private static Lane createLane(Priority priority, StoreOptions options) {
+        long rate = options.backgroundBytesPerSecond();
+        long startDelayMs = options.checkpointIntervalMs() / START_DELAY_DIVISOR;
+        return switch (priority) {
+            case CHECKPOINT -> new Lane(priority, Integer.MAX_VALUE, rate, 0);
+            case OWNER_LOAD -> new Lane(priority, 4, rate, 0);
+            case VERIFICATION, STANDBY_LOAD -> new Lane(priority, 1, rate, 0);
+            case DEFERRED_LOAD -> new Lane(priority, 1, rate, options.checkpointIntervalMs() / LOAD_DELAY_DIVISOR);
+            case MERGE -> new Lane(priority, options.maxConcurrentMerges(), rate, startDelayMs);
+            case SCRUB -> new Lane(priority, 1, options.scrubBytesPerSecond(), startDelayMs);
+        };
+    }
+
+    /** Returns a number that grows unless a checkpoint or an owner's load hangs. */
+    long getCheckpointProgress() {
+        return trackingExecutor.getFinishedPrefixLength();
+    }
+
+    void submitJob(BackgroundJob job, Priority priority, long costBytes) {
         synchronized (this) {
-            entries.add(new Entry(job, costBytes));
+            getLane(priority).entries.add(new Entry(job, priority, costBytes));
         }
         startJobs();
     }
 
-    /** Makes {@code job} the next to start, if it still waits. */
-    synchronized void promoteJob(BackgroundJob job) {
-        entries.stream().filter(entry -> entry.job().equals(job)).findFirst().ifPresent(entry -> {
-            entries.remove(entry);
-            entries.addFirst(entry);
-        });
-    }
-
-    /** While paused, no job starts. */
-    void setPaused(boolean paused) {
+    /** Moves {@code job} to {@code newPriority}, if it still waits at {@code oldPriority}. */
+    void changePriority(BackgroundJob job, Priority oldPriority, Priority newPriority) {
         synchronized (this) {
-            if (isPaused == paused) {
+            if (!getLane(oldPriority).entries.removeIf(entry -> entry.job().equals(job))) {
                 return;
             }
-            isPaused = paused;
+        }
+        submitJob(job, newPriority, 0);
+    }
+
+    /** While a task is recovering, no standby's load, merge or scrub starts. */
+    void setRecovering(boolean recovering) {
+        synchronized (this) {
+            if (isRecovering == recovering) {
+                return;
+            }
+            isRecovering = recovering;
         }
         startJobs();
     }
@@ -63,37 +112,90 @@ final class JobQueue {
             if (nowMs <= refillTimeMs && nowMs > refillTimeMs - 60_000) {
                 return;
             }
-            creditBytes = Math.min(
-                    (double) bytesPerSecond,
-                    creditBytes + Math.max(0, (double) nowMs - refillTimeMs) * bytesPerSecond / 1000);
+            for (Lane lane : lanes) {
+                lane.addCredit(Math.max(0, (double) nowMs - refillTimeMs));
+            }
             refillTimeMs = nowMs;
         }
         startJobs();
     }
 
     private void startJobs() {
-        for (BackgroundJob job = takeJob(); job != null; job = takeJob()) {
-            BackgroundJob startedJob = job;
-            executor.execute(() -> {
-                startedJob.run();
-                synchronized (this) {
-                    runningCount--;
-                }
+        for (Entry entry = takeEntry(); entry != null; entry = takeEntry()) {
+            Entry started = entry;
+            boolean isTracked = entry.priority() == Priority.CHECKPOINT || entry.priority() == Priority.OWNER_LOAD;
+            (isTracked ? trackingExecutor : executor).execute(() -> {
+                started.job().run();
+                addRunningCount(started.priority(), -1);
                 startJobs();
             });
         }
     }
 
-    private synchronized @Nullable BackgroundJob takeJob() {
-        while (!entries.isEmpty() && entries.element().job().isCancelled()) {
-            entries.remove();
+    private synchronized @Nullable Entry takeEntry() {
+        for (Lane lane : lanes) {
+            Priority priority = lane.priority;
+            if ((priority.isDeferrable() && deferrableCount == maxDeferrableCount)
+                    || (priority == Priority.STANDBY_LOAD && isRecovering)) {
+                return null;
+            }
+            if (lane.canStartJob()) {
+                addRunningCount(priority, 1);
+                return lane.removeEntry();
+            }
+            if ((priority == Priority.OWNER_LOAD || priority == Priority.DEFERRED_LOAD) && !lane.isIdle()) {
+                return null;
+            }
         }
-        if (isPaused || entries.isEmpty() || runningCount == maxRunningCount || creditBytes < 0) {
-            return null;
+        return null;
+    }
+
+    private synchronized void addRunningCount(Priority priority, int count) {
+        getLane(priority).runningCount += count;
+        deferrableCount += priority.isDeferrable() ? count : 0;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private Lane getLane(Priority priority) {
+        return lanes.get(priority.ordinal());
+    }
+
+    /** The jobs and the limits of one priority. */
+    private static final class Lane {
+        final Priority priority;
+        final ArrayDeque<Entry> entries = new ArrayDeque<>();
+        int runningCount;
+        private final int maxRunningCount;
+        private final long bytesPerSecond;
+
+        /** Negative after a large job, which delays the next one. At most one second of the rate. */
+        private double creditBytes;
+
+        Lane(Priority priority, int maxRunningCount, long bytesPerSecond, long startDelayMs) {
+            this.priority = priority;
+            this.maxRunningCount = maxRunningCount;
+            this.bytesPerSecond = bytesPerSecond;
+            addCredit((double) -startDelayMs);
         }
-        Entry entry = entries.remove();
-        runningCount++;
-        creditBytes -= entry.costBytes();
-        return entry.job();
+
+        void addCredit(double elapsedMs) {
+            creditBytes = Math.min((double) bytesPerSecond, creditBytes + elapsedMs * bytesPerSecond / 1000);
+        }
+
+        boolean canStartJob() {
+            while (!entries.isEmpty() && entries.element().job().isCancelled()) {
+                entries.remove();
+            }
+            return !entries.isEmpty() && runningCount < maxRunningCount && creditBytes >= 0;
+        }
+
+        Entry removeEntry() {
+            creditBytes -= entries.element().costBytes();
+            return entries.remove();
+        }
+
+        boolean isIdle() {
+            return entries.isEmpty() && runningCount == 0;
+        }
     }
 }

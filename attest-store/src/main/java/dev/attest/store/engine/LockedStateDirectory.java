@@ -70,7 +70,7 @@ public final class LockedStateDirectory implements StateDirectory {
 
     @Override
     public long getCheckpointProgress() {
-        return shared.executor().getFinishedPrefixLength();
+        return shared.jobs().getCheckpointProgress();
     }
 
     @Override

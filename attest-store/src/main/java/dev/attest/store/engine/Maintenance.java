@@ -2,6 +2,7 @@ package dev.attest.store.engine;
 
 import dev.attest.store.CopyRole;
 import dev.attest.store.TaskIdentity;
+import dev.attest.store.engine.JobQueue.Priority;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.FileReference;
@@ -44,7 +45,7 @@ final class Maintenance {
     private @Nullable RunningJob flush;
     private @Nullable RunningJob merge;
     private @Nullable RunningJob load;
-    private boolean isLoadQueued;
+    private Priority loadPriority = Priority.STANDBY_LOAD;
     private boolean isOwnershipExpected;
     private int nextMergeIndex;
     private CopyRole role = CopyRole.STANDBY;
@@ -66,7 +67,7 @@ final class Maintenance {
         this.random = random;
         scrubber = new Scrubber(shared, directory, random);
         policy = new CheckpointPolicy(shared.options(), shared.memory().memtables(), random);
-        publisher = new ManifestPublisher(directory, shared.executor());
+        publisher = new ManifestPublisher(directory, shared.jobs());
     }
 
     void loadManifest(Manifest manifest) {
@@ -123,15 +124,14 @@ final class Maintenance {
 
     private void advanceJobs(long nowMs) {
         shared.memory().indexes().updateLimit();
-        shared.merges().advanceTime(nowMs);
-        shared.scrubs().advanceTime(nowMs);
+        shared.jobs().advanceTime(nowMs);
         updateRebuildingOwnerCount();
         installJobs();
         if (policy.isDue(nowMs, state.isComplete()) && flush == null) {
             startFlush();
         }
         boolean isDeferred = shared.recoveringCount().get() > 0;
-        shared.standbyLoads().setPaused(isDeferred);
+        shared.jobs().setRecovering(isDeferred);
         if (role.isOwner() || (role == CopyRole.STANDBY && !isDeferred)) {
             startLoad();
         }
@@ -139,7 +139,7 @@ final class Maintenance {
             startMerge();
         }
         if (merge != null && isVerificationAwaited && role.isOwner()) {
-            shared.merges().promoteJob(merge.job());
+            shared.jobs().changePriority(merge.job(), Priority.MERGE, Priority.VERIFICATION);
         }
         boolean hadJobs = flush != null || merge != null || load != null;
         installJobs();
@@ -174,7 +174,7 @@ final class Maintenance {
                 .map(store -> store.table().prepareFlush())
                 .toList());
         policy.recordFreeze();
-        shared.executor().execute(flush.job());
+        shared.jobs().submitJob(flush.job(), Priority.CHECKPOINT, 0);
     }
 
     /** Gives the copy an owner's share of the memory until it is placed. */
@@ -192,11 +192,23 @@ final class Maintenance {
         if (load == null) {
             createLoad(role.isOwner());
         }
-        // A promotion overtakes the queue. A job's second run does nothing.
-        if (load != null && isLoadQueued && role.isOwner()) {
-            isLoadQueued = false;
-            shared.executor().execute(load.job());
+        if (load != null && loadPriority != selectLoadPriority(load)) {
+            Priority oldPriority = loadPriority;
+            loadPriority = selectLoadPriority(load);
+            shared.jobs().changePriority(load.job(), oldPriority, loadPriority);
         }
+    }
+
+    private Priority selectLoadPriority(RunningJob loadJob) {
+        if (!role.isOwner()) {
+            return Priority.STANDBY_LOAD;
+        }
+        return isUrgent(loadJob.tableJobs().get(0)) ? Priority.OWNER_LOAD : Priority.DEFERRED_LOAD;
+    }
+
+    /** A job without cost, such as an expiry, must not wait behind the long jobs of other tasks. */
+    private static boolean isUrgent(TableJob job) {
+        return job.getCostBytes() == 0;
     }
 
     private void createLoad(boolean isForOwner) {
@@ -208,12 +220,13 @@ final class Maintenance {
                 tableJobs.add(0, tableJob);
             }
         }
+        if (role == CopyRole.UNPLACED || tableJobs.stream().anyMatch(Maintenance::isUrgent)) {
+            tableJobs.removeIf(job -> !isUrgent(job));
+        }
         if (!tableJobs.isEmpty()) {
             load = createJob(tableJobs);
-            isLoadQueued = true;
-            if (!role.isOwner()) {
-                shared.standbyLoads().submitJob(load.job(), 0);
-            }
+            loadPriority = selectLoadPriority(load);
+            shared.jobs().submitJob(load.job(), loadPriority, 0);
         }
     }
 
@@ -229,12 +242,11 @@ final class Maintenance {
             TableJob tableJob = flushed.stores().get(nextMergeIndex).table().prepareMerge(isComplete);
             if (tableJob != null) {
                 merge = createJob(List.of(tableJob));
-                // A job without cost, such as an expiry, must not wait behind the merges of other tasks.
-                if (tableJob.getCostBytes() == 0) {
-                    shared.executor().execute(merge.job());
-                } else {
-                    shared.merges().submitJob(merge.job(), tableJob.getCostBytes());
-                }
+                shared.jobs()
+                        .submitJob(
+                                merge.job(),
+                                isUrgent(tableJob) ? Priority.CHECKPOINT : Priority.MERGE,
+                                tableJob.getCostBytes());
                 return;
             }
         }

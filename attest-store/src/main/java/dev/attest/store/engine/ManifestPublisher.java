@@ -11,14 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns a task's open files. Publishes manifests one at a time, and deletes the files that they have replaced. */
 final class ManifestPublisher {
     private final TaskDirectory directory;
-    private final Executor executor;
+    private final JobQueue jobs;
     private final Map<FileReference, BlockFile> openFiles = new LinkedHashMap<>();
 
     /** The files that the last staged manifest does not name. */
@@ -32,9 +31,9 @@ final class ManifestPublisher {
     private @Nullable BackgroundJob job;
     private Runnable onJobDone = () -> {};
 
-    ManifestPublisher(TaskDirectory directory, Executor executor) {
+    ManifestPublisher(TaskDirectory directory, JobQueue jobs) {
         this.directory = directory;
-        this.executor = executor;
+        this.jobs = jobs;
     }
 
     @Nullable
@@ -126,7 +125,7 @@ final class ManifestPublisher {
         } else {
             return false;
         }
-        executor.execute(job);
+        jobs.submitJob(job, JobQueue.Priority.CHECKPOINT, 0);
         return true;
     }
 }

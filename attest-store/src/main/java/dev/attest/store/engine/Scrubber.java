@@ -74,6 +74,7 @@ final class Scrubber {
                 file.verifyBlocks(firstBlockIndex, endBlockIndex);
             }
         });
-        shared.scrubs().submitJob(job, (endBlockIndex - firstBlockIndex) * BlockFile.BLOCK_BYTES);
+        shared.jobs()
+                .submitJob(job, JobQueue.Priority.SCRUB, (endBlockIndex - firstBlockIndex) * BlockFile.BLOCK_BYTES);
     }
 }

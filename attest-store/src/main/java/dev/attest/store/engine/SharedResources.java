@@ -10,25 +10,15 @@ record SharedResources(
         FileSystem fileSystem,
         StoreOptions options,
         SharedMemory memory,
-        TrackingExecutor executor,
-        JobQueue merges,
-        JobQueue scrubs,
-        JobQueue standbyLoads,
+        JobQueue jobs,
         AtomicInteger recoveringCount,
         AtomicInteger rebuildingOwnerCount) {
-    /** Merges and scrubbing wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
-    private static final int START_DELAY_DIVISOR = 6;
-
     static SharedResources create(FileSystem fileSystem, StoreOptions options, Executor executor) {
-        long startDelayMs = options.checkpointIntervalMs() / START_DELAY_DIVISOR;
         return new SharedResources(
                 fileSystem,
                 options,
                 SharedMemory.divideBudget(options),
-                new TrackingExecutor(executor),
-                new JobQueue(executor, options.maxConcurrentMerges(), options.backgroundBytesPerSecond(), startDelayMs),
-                new JobQueue(executor, 1, options.scrubBytesPerSecond(), startDelayMs),
-                new JobQueue(executor, 1, options.backgroundBytesPerSecond(), 0),
+                new JobQueue(executor, options),
                 new AtomicInteger(),
                 new AtomicInteger());
     }

@@ -178,6 +178,13 @@ final class Run {
         if (getFilterWordCount() < SUFFICIENT_WORD_COUNT && !BloomFilter.mayContain(file, layout, hash, block)) {
             return SetState.NO_STAMP;
         }
+        return searchEntries(pairs, pairIndex);
+    }
+
+    /** Like {@link #findStamp}, for a pair that has passed a filter. */
+    long searchEntries(PairBatch pairs, int pairIndex) {
+        byte[] block = BLOCK.get();
+        long hash = pairs.getHashes()[pairIndex];
         RunIndex blocks = loadIndex();
         int prefix = PairHasher.getPrefix(hash);
         int lastBlock = blocks.findLastBlock(prefix);

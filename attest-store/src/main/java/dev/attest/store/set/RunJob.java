@@ -6,14 +6,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Background work that writes at most one run. */
-final class RunJob implements TableJob {
+/** Background work that writes at most one file. */
+final class RunJob<T> implements TableJob {
     private final long costBytes;
-    private final Function<JobContext, @Nullable Run> work;
-    private final Consumer<@Nullable Run> installer;
-    private @Nullable Run result;
+    private final Function<JobContext, @Nullable T> work;
+    private final Consumer<@Nullable T> installer;
+    private @Nullable T result;
 
-    RunJob(long costBytes, Function<JobContext, @Nullable Run> work, Consumer<@Nullable Run> installer) {
+    RunJob(long costBytes, Function<JobContext, @Nullable T> work, Consumer<@Nullable T> installer) {
         this.costBytes = costBytes;
         this.work = work;
         this.installer = installer;

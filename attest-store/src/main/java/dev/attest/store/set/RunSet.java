@@ -12,6 +12,7 @@ import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class RunSet {
     private static final int SEQUENTIAL_BLOCKS_PER_RANDOM_READ = 4;
 
+    /** A worker with fewer filters than this many memtables (256 MiB) loads them quickly, and combines none. */
+    private static final int MIN_COMBINED_MEMTABLE_COUNT = 16;
+
     private record FilterLoad(Run run, double wordCount) {}
 
     private final MemoryAccount memory;
     private final StoreOptions options;
     private final FilterAllocation filters;
     private List<Run> runs = List.of();
+    private @Nullable CombinedFilter combined;
     /** The entries that no run holds: expired, or inserted before a rebuild began. */
     private Tally retired = Tally.ZERO;
 
@@ -35,6 +40,7 @@ final class RunSet {
     private boolean isIdle;
 
     private boolean wasComplete;
+    private boolean couldCombine;
 
     RunSet(MemoryAccount memory, StoreOptions options) {
         this.options = options;
@@ -46,7 +52,11 @@ final class RunSet {
         retired = Tally.readFrom(input);
         List<Run> opened = new ArrayList<>();
         for (BlockFile file : files) {
-            opened.add(Run.readFrom(input, file, version, memory));
+            if (version != FormatVersion.V1 && opened.size() == files.size() - 1 && CombinedFilter.isNextEntry(input)) {
+                combined = CombinedFilter.readFrom(input, file, opened);
+            } else {
+                opened.add(Run.readFrom(input, file, version, memory));
+            }
         }
         setRuns(opened);
     }
@@ -54,6 +64,21 @@ final class RunSet {
     void writeTo(ByteWriter output, FormatVersion version) {
         retired.writeTo(output);
         runs.forEach(run -> run.writeTo(output, version));
+        if (combined != null) {
+            combined.writeTo(output, runs);
+        }
+    }
+
+    List<BlockFile> getFiles() {
+        return Stream.concat(
+                        runs.stream().map(Run::getFile),
+                        Stream.ofNullable(combined).map(CombinedFilter::getFile))
+                .toList();
+    }
+
+    @Nullable
+    CombinedFilter getCombinedFilter() {
+        return combined;
     }
 
     /** The result is never modified. */
@@ -94,6 +119,13 @@ final class RunSet {
             next.add(added);
             retired = retired.minus(added.getLayout().tally());
         }
+        if (combined != null) {
+            int columnMask = combined.removeRuns(removed);
+            if (added != null) {
+                combined.offerRun(added, columnMask);
+            }
+            combined = CombinePolicy.isObsolete(combined, next) ? null : combined;
+        }
         removed.forEach(Run::releaseMemory);
         setRuns(next);
     }
@@ -108,24 +140,57 @@ final class RunSet {
         return true;
     }
 
-    /** Returns a job that loads the missing filters, smallest first, or null. */
+    /** Returns a job that loads missing filters, smallest first, or null. Those of covered runs get a later job, with a cost. */
     @Nullable
     TableJob prepareLoad() {
         if (hasLoadedFilters()) {
             return null;
         }
-        List<FilterLoad> loads = runs.stream()
+        List<FilterLoad> missing = runs.stream()
                 .filter(run -> run.getFilterWordCount() < filters.getWordCount(run))
                 .sorted(Comparator.comparingLong(Run::getEntryCount))
                 .map(run -> new FilterLoad(run, filters.getWordCount(run)))
                 .toList();
-        return new RunJob(0, context -> loadFilters(loads, context), unused -> {});
+        List<FilterLoad> uncovered = missing.stream()
+                .filter(load -> combined == null || combined.getColumnMask(load.run()) == 0)
+                .toList();
+        if (!uncovered.isEmpty()) {
+            return new RunJob<Run>(0, context -> loadFilters(uncovered, context), unused -> {});
+        }
+        List<Run> covered = missing.stream().map(FilterLoad::run).toList();
+        return new RunJob<Run>(
+                sumFilterBytes(covered),
+                context -> {
+                    covered.forEach(Run::loadIndex);
+                    return loadFilters(missing, context);
+                },
+                unused -> {});
     }
 
-    /** Returns the expiry that is due, or else the merge, or null. */
+    private @Nullable TableJob prepareCombinedFilter() {
+        List<Run> inputs = CombinePolicy.selectRuns(runs, combined);
+        return inputs.isEmpty()
+                ? null
+                : new RunJob<CombinedFilter>(
+                        sumFilterBytes(inputs),
+                        context -> CombinedFilter.combineFilters(inputs, context),
+                        output -> combined = output);
+    }
+
+    private static long sumFilterBytes(List<Run> runs) {
+        return runs.stream()
+                .mapToLong(run -> (long) run.getLayout().filterLineCount() * BloomFilter.LINE_BYTES)
+                .sum();
+    }
+
+    /** Returns the expiry that is due, or else the merge, or else the combined filter, or null. */
     @Nullable
     TableJob prepareMerge(SetState flushed, PairHasher hasher, boolean isComplete) {
-        isIdle &= isComplete == wasComplete;
+        boolean mayCombine = isComplete
+                && flushed.buckets() != null
+                && memory.getPoolDemandBytes() > MIN_COMBINED_MEMTABLE_COUNT * options.memtableBytes();
+        isIdle &= isComplete == wasComplete && mayCombine == couldCombine;
+        couldCombine = mayCombine;
         wasComplete = isComplete;
         if (isIdle) {
             return null;
@@ -135,16 +200,17 @@ final class RunSet {
                 .filter(run -> run.getLayout().maxStamp() < expiryFloor)
                 .toList();
         if (!expired.isEmpty()) {
-            return new RunJob(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
+            return new RunJob<Run>(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
         }
         MergePolicy policy = createPolicy();
         List<Run> inputs =
                 policy.selectRuns(runs, flushed, lastFlushedStamp, isComplete, memory.getActiveElasticShare());
         if (inputs.isEmpty()) {
-            isIdle = true;
-            return null;
+            TableJob job = mayCombine ? prepareCombinedFilter() : null;
+            isIdle = job == null;
+            return job;
         }
-        return new RunJob(
+        return new RunJob<Run>(
                 inputs.stream().mapToLong(run -> run.getFile().getLength()).sum(),
                 context -> RunMerger.mergeRuns(inputs, hasher, flushed, policy.maxEntryCount(), context),
                 output -> replaceRuns(inputs, output, sumTallies(inputs)));
@@ -168,7 +234,7 @@ final class RunSet {
                 run.loadFilter(filters.getWordCount(run));
             }
         }
-        RunProbe.findStamps(runs, pairs, from, to, fileSystem);
+        RunProbe.findStamps(runs, combined, pairs, from, to, fileSystem);
     }
 
     private void setRuns(List<Run> next) {

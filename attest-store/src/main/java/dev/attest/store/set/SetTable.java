@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One windowed set of a task: the runs, the memtables above them, and the buffer above those. */
 final class SetTable implements WindowedSetTable {
+    private record RunBuckets(List<Run> runs, BucketLayout layout, Tally sum) {}
+
     private final String subject;
     private final PairHasher hasher;
     private final FileSystem fileSystem;
@@ -43,6 +45,9 @@ final class SetTable implements WindowedSetTable {
 
     /** Whether every run has digests, and no job can add one without. */
     private boolean hasScannedRuns;
+
+    /** The last result of {@link #combineRunBuckets}, which every commit needs. */
+    private @Nullable RunBuckets runBuckets;
 
     private long sealedDigest;
 
@@ -143,6 +148,16 @@ final class SetTable implements WindowedSetTable {
         if (frozenDigests != null) {
             sum = sum.plus(frozenDigests.combineBuckets(buckets));
         }
+        if (runBuckets == null
+                || !runBuckets.layout().equals(buckets)
+                || !runBuckets.runs().equals(runs.getRuns())) {
+            runBuckets = new RunBuckets(runs.getRuns(), buckets, combineRunBuckets(buckets));
+        }
+        return sum.plus(runBuckets.sum());
+    }
+
+    private Tally combineRunBuckets(BucketLayout buckets) {
+        Tally sum = Tally.ZERO;
         for (Run run : runs.getRuns()) {
             BucketDigests digests = run.getDigests();
             if (digests == null) {
@@ -273,7 +288,7 @@ final class SetTable implements WindowedSetTable {
         }
         BucketDigests digests = frozenDigests;
         long expiryFloor = state.getRetentionFloor();
-        return new RunJob(
+        return new RunJob<Run>(
                 log.getLength(),
                 context -> log.getMaxStamp() < expiryFloor
                         ? null
@@ -313,13 +328,13 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public List<BlockFile> getFiles() {
-        return runs.getRuns().stream().map(Run::getFile).toList();
+        return runs.getFiles();
     }
 
     @Override
     public void verifyContent() {
         verifyRunTallies();
-        runs.getRuns().forEach(run -> RunAudit.verifyRun(run, hasher));
+        runs.getRuns().forEach(run -> RunAudit.verifyRun(run, hasher, runs.getCombinedFilter()));
     }
 
     @Override

@@ -85,6 +85,11 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.getGrowthBytes();
     }
 
+    /** Returns the memory that all accounts of the pool could use. */
+    public long getPoolDemandBytes() {
+        return pool.getDemandBytes();
+    }
+
     /** Returns the bytes to release until the pool is within its limit or this account within its fair share. */
     public synchronized long getExcessBytes() {
         return Math.max(0, Math.min(pool.getUsedBytes() - pool.getLimitBytes(), usedBytes - pool.getFairShareBytes()));

@@ -135,7 +135,15 @@ public final class SharedKeys {
         for (int remaining = length; remaining >= 0; remaining -= MAX_DIGIT) {
             writeDigit(Math.min(remaining, MAX_DIGIT), output);
         }
-        for (int offset = start; offset < start + length; offset++) {
+        int offset = start;
+        int end = start + length;
+        if (digitCount % 2 == 1 && offset < end) {
+            writeDigit(parseDigit(array[offset++]), output);
+        }
+        for (; offset + 1 < end; offset += 2) {
+            output.writeByte(parseDigit(array[offset]) | (parseDigit(array[offset + 1]) << 4));
+        }
+        if (offset < end) {
             writeDigit(parseDigit(array[offset]), output);
         }
     }

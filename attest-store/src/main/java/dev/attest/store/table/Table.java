@@ -89,7 +89,8 @@ public interface Table {
     TableJob prepareMerge(boolean isComplete);
 
     /**
-     * Returns a job that reads what lookups need to be fast, or null. No merge is installed while it runs.
+     * Returns a job that reads what lookups need to be fast, or null. No merge is installed while it runs. A job with a
+     * cost is less urgent, and the caller may discard it.
      *
      * @param isOwner whether lookups are imminent; false for a standby
      */

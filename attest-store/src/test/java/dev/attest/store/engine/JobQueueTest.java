@@ -2,6 +2,8 @@ package dev.attest.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.StoreOptions;
+import dev.attest.store.engine.JobQueue.Priority;
 import dev.attest.store.io.LocalFileSystem;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -13,13 +15,11 @@ import org.junit.jupiter.api.Test;
 class JobQueueTest {
     private final ArrayDeque<Runnable> started = new ArrayDeque<>();
     private final List<Integer> finished = new ArrayList<>();
-    private JobQueue queue = new JobQueue(started::add, 2, 1000, 0);
+    private JobQueue queue = createQueue(1);
 
     @Test
     void limitsConcurrencyAndSkipsCancelledJobs() {
-        List<BackgroundJob> jobs =
-                IntStream.range(0, 4).mapToObj(index -> submitJob(index, 0)).toList();
-        jobs.get(2).cancel();
+        submitMerges(4).get(2).cancel();
         assertThat(started).hasSize(2);
         runStartedJobs();
         assertThat(finished).containsExactly(0, 1, 3);
@@ -28,8 +28,8 @@ class JobQueueTest {
     @Test
     void largeJobDelaysTheNextByItsCost() {
         queue.advanceTime(0);
-        submitJob(0, 5000);
-        submitJob(1, 1);
+        submitJob(0, Priority.MERGE, 5000);
+        submitJob(1, Priority.MERGE, 1);
         queue.advanceTime(4900);
         runStartedJobs();
         assertThat(finished).containsExactly(0);
@@ -40,9 +40,9 @@ class JobQueueTest {
 
     @Test
     void startsNoJobDuringTheStartDelay() {
-        queue = new JobQueue(started::add, 2, 1000, 3000);
+        queue = createQueue(18_000);
         queue.advanceTime(50_000);
-        submitJob(0, 1);
+        submitJob(0, Priority.MERGE, 1);
         queue.advanceTime(52_900);
         assertThat(started).isEmpty();
         queue.advanceTime(53_000);
@@ -50,20 +50,53 @@ class JobQueueTest {
     }
 
     @Test
-    void promotedJobStartsNextWithinTheConcurrencyLimit() {
-        List<BackgroundJob> jobs =
-                IntStream.range(0, 5).mapToObj(index -> submitJob(index, 0)).toList();
-        queue.promoteJob(jobs.get(4));
-        queue.promoteJob(jobs.get(0));
-        assertThat(started).hasSize(2);
+    void awaitedVerificationOvertakesQueuedMerges() {
+        List<BackgroundJob> jobs = submitMerges(5);
+        queue.changePriority(jobs.get(4), Priority.MERGE, Priority.VERIFICATION);
+        queue.changePriority(jobs.get(0), Priority.MERGE, Priority.VERIFICATION);
+        assertThat(started).hasSize(3);
         runStartedJobs();
         assertThat(finished).containsExactly(0, 1, 4, 2, 3);
     }
 
-    private BackgroundJob submitJob(int index, long costBytes) {
+    @Test
+    void loadsOfOwnersDelayAllButCheckpoints() {
+        submitJob(0, Priority.OWNER_LOAD, 0);
+        submitJob(5, Priority.SCRUB, 0);
+        submitJob(4, Priority.MERGE, 0);
+        submitJob(3, Priority.STANDBY_LOAD, 0);
+        submitJob(2, Priority.DEFERRED_LOAD, 0);
+        submitJob(1, Priority.CHECKPOINT, 0);
+        assertThat(started).hasSize(2);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0, 1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void deferrableJobsLeaveAThreadForCheckpoints() {
+        submitMerges(2);
+        submitJob(2, Priority.STANDBY_LOAD, 0);
+        submitJob(4, Priority.SCRUB, 0);
+        submitJob(3, Priority.CHECKPOINT, 0);
+        assertThat(started).hasSize(4);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    private JobQueue createQueue(long checkpointIntervalMs) {
+        return new JobQueue(started::add, new StoreOptions(1, 1, checkpointIntervalMs, 1000, 2, 1000, 2, 1));
+    }
+
+    private List<BackgroundJob> submitMerges(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> submitJob(index, Priority.MERGE, 0))
+                .toList();
+    }
+
+    private BackgroundJob submitJob(int index, Priority priority, long costBytes) {
         BackgroundJob job = new BackgroundJob(
                 new TaskDirectory(new LocalFileSystem(), Path.of("unused"), 0), 0, context -> finished.add(index));
-        queue.submitJob(job, costBytes);
+        queue.submitJob(job, priority, costBytes);
         return job;
     }
 

@@ -59,7 +59,12 @@ class SetModelTest {
         random = new Random(seed * 7919);
         long hashMask = HASH_MASKS[(int) (seed % HASH_MASKS.length)];
         StoreOptions options = random.nextBoolean() ? StoreOptions.forTests() : StoreOptions.forMemoryBudget(1 << 30);
-        fixture = new SetFixture(400, new PairHasher(hashMask), options, 1L << random.nextInt(8, 20));
+        // Small memtables lower the size from which filters are combined.
+        fixture = new SetFixture(
+                400,
+                new PairHasher(hashMask),
+                seed % 3 == 0 ? options : options.withMemtableBytes(1),
+                1L << random.nextInt(8, 20));
         for (int step = 0; step < (hashMask == 0 ? 300 : 1500); step++) {
             runStep();
         }
