@@ -3,6 +3,7 @@ package dev.attest.cli;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.cli.cluster.ClusterCommand;
 import dev.attest.cli.cluster.DemoCommand;
+import dev.attest.cli.importer.ExportCommand;
 import dev.attest.cli.importer.ImportCommand;
 import dev.attest.cli.recover.RecoverCommand;
 import dev.attest.cli.state.GetCommand;
@@ -136,6 +137,7 @@ public final class Main {
                 RecoverCommand.class,
                 UpgradeCommand.class,
                 ImportCommand.class,
+                ExportCommand.class,
                 LoadCommand.class,
                 CheckCommand.class,
                 BenchCommand.class);

@@ -46,7 +46,7 @@ final class CsvRowReader implements RowReader {
         }
         mapValues(values, row);
         for (String value : values) {
-            if (value.indexOf('\n') >= 0) {
+            if (value.indexOf('\n') >= 0 && !row.containsKey(Field.EXPORT_VERSION)) {
                 checkMultilineValue(value);
             }
         }
@@ -55,8 +55,10 @@ final class CsvRowReader implements RowReader {
 
     @Override
     public void checkRow(Map<Field, String> row) throws InvalidRowException {
-        checkId(Field.MERCHANT_ID, row.getOrDefault(Field.MERCHANT_ID, ""));
-        checkId(Field.PAYMENT_ID, row.getOrDefault(Field.PAYMENT_ID, ""));
+        if (!row.containsKey(Field.EXPORT_VERSION)) {
+            checkId(Field.MERCHANT_ID, row.getOrDefault(Field.MERCHANT_ID, ""));
+            checkId(Field.PAYMENT_ID, row.getOrDefault(Field.PAYMENT_ID, ""));
+        }
     }
 
     @Override

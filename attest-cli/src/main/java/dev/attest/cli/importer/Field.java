@@ -15,7 +15,9 @@ enum Field {
     CURRENCY,
     TOTAL_MINOR,
     PAYMENT_COUNT,
-    PARTITION;
+    PARTITION,
+    PARTITION_COUNT,
+    EXPORT_VERSION;
 
     private static final Map<String, Field> BY_NAME =
             Stream.of(values()).collect(Collectors.toMap(Field::toString, field -> field));

@@ -86,6 +86,7 @@ public final class ImportCommand implements Callable<Integer> {
             if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
                 throw new ConfigurationException(file + " is not a readable, regular file");
             }
+            ExportDirectory.requireCompleteExport(file);
         }
         Jobs.checkThreadCount(threadCount);
         if (!Partitioner.HASHES.contains(partitioner)) {

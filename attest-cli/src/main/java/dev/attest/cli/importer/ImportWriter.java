@@ -51,6 +51,11 @@ final class ImportWriter implements RowDecoder.Router {
         return batches[index];
     }
 
+    @Override
+    public boolean hasPartitionCount(long partitionCount) {
+        return partitionCount == batches.length;
+    }
+
     /** Returns once Kafka has confirmed every row so far. */
     void flushBatches() {
         for (int index = 0; index < batches.length; index++) {

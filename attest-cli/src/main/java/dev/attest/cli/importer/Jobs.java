@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** Runs the parts of an import in parallel. */
+/** Runs the parts of an import or an export in parallel. */
 final class Jobs {
     interface Job {
         void run() throws IOException, InterruptedException;
@@ -45,7 +45,7 @@ final class Jobs {
 
     static void checkCancelled() {
         if (Thread.currentThread().isInterrupted()) {
-            throw new CancellationException("the import was interrupted");
+            throw new CancellationException("the command was interrupted");
         }
     }
 

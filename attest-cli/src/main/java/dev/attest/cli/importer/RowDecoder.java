@@ -15,7 +15,14 @@ final class RowDecoder {
     interface Router {
         /** {@code partition} is the row's own, or null if it has none. */
         ImportBatch selectBatch(byte[] merchant, @Nullable Long partition) throws InvalidRowException;
+
+        default boolean hasPartitionCount(long partitionCount) {
+            return true;
+        }
     }
+
+    /** The format of {@code attest export}, whose values are exact, however unusual. */
+    static final String EXPORT_VERSION = "1";
 
     /** March 1973. A smaller value is a count of seconds, and its ID would be dropped as expired. */
     private static final long MIN_TIMESTAMP_MS = 100_000_000_000L;
@@ -43,7 +50,10 @@ final class RowDecoder {
 
     void decodeRow(Map<Field, String> row) throws InvalidRowException {
         byte[] merchant = decodeId(row, Field.MERCHANT_ID);
-        Long partition = row.containsKey(Field.PARTITION) ? decodeInteger(row, Field.PARTITION, 0) : null;
+        Long partition = decodePartition(row);
+        if (!row.getOrDefault(Field.EXPORT_VERSION, EXPORT_VERSION).equals(EXPORT_VERSION)) {
+            throw createError(row, Field.EXPORT_VERSION, EXPORT_VERSION + "; use the release that wrote this file");
+        }
         if (row.containsKey(Field.PAYMENT_ID) == row.containsKey(Field.TOTAL_MINOR)) {
             throw new InvalidRowException("expected exactly one of " + Field.PAYMENT_ID + " and " + Field.TOTAL_MINOR);
         }
@@ -69,13 +79,20 @@ final class RowDecoder {
         return String.format(Locale.ROOT, "%,d payment IDs and %,d totals", idCount, totalCount);
     }
 
+    /** Returns null if the row names no partition, or one of another partition count. */
+    private @Nullable Long decodePartition(Map<Field, String> row) throws InvalidRowException {
+        boolean isForeign = row.containsKey(Field.PARTITION_COUNT)
+                && !router.hasPartitionCount(decodeInteger(row, Field.PARTITION_COUNT, 1));
+        return row.containsKey(Field.PARTITION) && !isForeign ? decodeInteger(row, Field.PARTITION, 0) : null;
+    }
+
     private long decodeStampMs(Map<Field, String> row) throws InvalidRowException {
         if (row.containsKey(Field.TIMESTAMP) == row.containsKey(Field.TIMESTAMP_MS)) {
             throw new InvalidRowException("expected exactly one of " + Field.TIMESTAMP + " and " + Field.TIMESTAMP_MS);
         }
         Field field = row.containsKey(Field.TIMESTAMP) ? Field.TIMESTAMP : Field.TIMESTAMP_MS;
         long stampMs = field == Field.TIMESTAMP ? decodeDateTime(row) : decodeInteger(row, field, 0);
-        if (stampMs < MIN_TIMESTAMP_MS || stampMs > maxTimestampMs) {
+        if ((stampMs < MIN_TIMESTAMP_MS || stampMs > maxTimestampMs) && !row.containsKey(Field.EXPORT_VERSION)) {
             throw createError(
                     row,
                     field,

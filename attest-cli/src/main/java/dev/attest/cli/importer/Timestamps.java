@@ -25,9 +25,22 @@ final class Timestamps {
 
     /** Throws {@link DateTimeException} or {@link ArithmeticException} if {@code text} is not such a time. */
     static long parseEpochMs(String text) {
-        String normalized = text.strip().replace(' ', 'T');
+        String normalized = normalizeText(text.strip());
         long epochMs = parseCommonForm(normalized);
         return epochMs != OTHER_FORM ? epochMs : parseAnyForm(normalized);
+    }
+
+    /** Removes the space that databases put before the offset, and replaces the name UTC and the space after the date. */
+    private static String normalizeText(String text) {
+        int spaceIndex = text.lastIndexOf(' ');
+        if (spaceIndex < 0) {
+            return text;
+        }
+        String suffix = text.substring(spaceIndex + 1);
+        boolean isOffset = spaceIndex > DATE_TIME_PATTERN.indexOf('T')
+                && (suffix.equals("UTC") || "+-Z".indexOf(suffix.charAt(0)) >= 0);
+        return (isOffset ? text.substring(0, spaceIndex) + (suffix.equals("UTC") ? "Z" : suffix) : text)
+                .replace(' ', 'T');
     }
 
     static long parseAnyForm(String text) {

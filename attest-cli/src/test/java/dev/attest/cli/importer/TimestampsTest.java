@@ -40,6 +40,26 @@ class TimestampsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2027-01-04 09:30:00.250 UTC",
+                "2027-01-04T09:30:00.25 UTC",
+                "2027-01-04 09:30:00.250000 +0000",
+                "2027-01-04 04:00:00.25 -05:30"
+            })
+    void acceptsASpaceBeforeTheOffset(String text) {
+        assertThat(Timestamps.parseEpochMs(text)).isEqualTo(Timestamps.parseAnyForm("2027-01-04T09:30:00.250Z"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"2027-01-04 09:30:00 CST", "2027-01-04 09:30:00+01 UTC", "2027-01-04 UTC", "2027-01-04 09:30:00"
+            })
+    void refusesAnAmbiguousTime(String text) {
+        assertThat(tryParse(Timestamps::parseEpochMs, text)).isEmpty();
+    }
+
     private static OptionalLong tryParse(ToLongFunction<String> parser, CharSequence text) {
         try {
             return OptionalLong.of(parser.applyAsLong(text.toString()));

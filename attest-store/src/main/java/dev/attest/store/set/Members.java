@@ -2,6 +2,7 @@ package dev.attest.store.set;
 
 import dev.attest.store.WindowedSetReader;
 import dev.attest.store.io.Bytes;
+import java.util.Arrays;
 
 /**
  * Packs members losslessly. A packed member is a <em>shape</em>, {@code length << 2 | kind}, and {@code length} bytes.
@@ -44,6 +45,25 @@ final class Members {
         return getShape(RAW, member.length);
     }
 
+    /** Reverses {@link #pack}. */
+    static byte[] unpack(int shape, byte[] source, int offset) {
+        if (getKind(shape) == RAW) {
+            return Arrays.copyOfRange(source, offset, offset + getLength(shape));
+        }
+        char firstLetter = getKind(shape) == LOWER_CASE_UUID ? 'a' : 'A';
+        long first = Bytes.getLong(source, offset);
+        long second = Bytes.getLong(source, offset + 8);
+        byte[] text = new byte[UUID_TEXT_BYTES];
+        Bytes.putLong(text, 0, formatDigits(first & 15 * ONES, firstLetter));
+        Bytes.putLong(text, 9, formatDigits(first >>> 4 & 15 * ONES, firstLetter));
+        Bytes.putLong(text, 19, formatDigits(second & 15 * ONES, firstLetter));
+        Bytes.putLong(text, 28, formatDigits(second >>> 4 & 15 * ONES, firstLetter));
+        System.arraycopy(text, 13, text, 14, 4);
+        System.arraycopy(text, 23, text, 24, 4);
+        text[8] = text[13] = text[18] = text[23] = '-';
+        return text;
+    }
+
     static void copy(int shape, byte[] source, int sourceOffset, byte[] target, int targetOffset) {
         if (getLength(shape) == UUID_BYTES) {
             Bytes.putLong(target, targetOffset, Bytes.getLong(source, sourceOffset));
@@ -78,8 +98,11 @@ final class Members {
     }
 
     private static boolean isHex(long text, char firstLetter) {
-        long digits = parseDigits(text);
+        return formatDigits(parseDigits(text), firstLetter) == text;
+    }
+
+    private static long formatDigits(long digits, char firstLetter) {
         long letters = (digits + 6 * ONES) >>> 4 & ONES;
-        return digits + '0' * ONES + letters * (firstLetter - '0' - 10) == text;
+        return digits + '0' * ONES + letters * (firstLetter - '0' - 10);
     }
 }

@@ -1,0 +1,100 @@
+package dev.attest.recovery;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.log.PositionLostException;
+import dev.attest.protocol.ScratchReplay;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.Snapshot;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.TaskStore;
+import dev.attest.store.set.LiveMembers;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The verified state of one task at its last stable commit, rebuilt from the changelog into temporary files. */
+public final class TaskSnapshot implements AutoCloseable {
+    private static final int RECORD_BYTES = 256 << 10;
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private final TaskStore store;
+
+    private TaskSnapshot(TaskStore store) {
+        this.store = store;
+    }
+
+    /** Blocks. {@code scratch} has no files of this task. */
+    public static TaskSnapshot rebuildTask(
+            ChangelogSource source, int partition, StateDirectory scratch, List<StoreDefinition> definitions) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            TaskSnapshot snapshot = new TaskSnapshot(scratch.openTask(source.getIdentity(partition)));
+            try {
+                snapshot.replayChangelog(source, partition, definitions);
+                return snapshot;
+            } catch (RuntimeException e) {
+                snapshot.close();
+                // The owner can truncate the changelog up to a later commit's rebuild start.
+                if (!(e instanceof PositionLostException) || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Returns null if the task has never committed. */
+    public @Nullable CommitPoint getCommit() {
+        return store.getLastCommit();
+    }
+
+    public StateReader getReader() {
+        return store.readCommitted();
+    }
+
+    /** Visits the live entries of a windowed set, and then throws if those that it has read lack the commit's digest. */
+    public void visitMembers(String storeName, LiveMembers.Visitor visitor) {
+        CommitPoint commit = getCommit();
+        if (commit == null) {
+            return;
+        }
+        CommitHeader header = commit.header();
+        CommitChain chain = new CommitChain(header, commit.offset() + 1, header.sessionId(), header.claimOffset());
+        Consumer<CommitRecord> decoder = record -> LiveMembers.visitMembers(record, storeName, visitor);
+        if (header.getVersion() == FormatVersion.V1) {
+            store.exportState(chain, header.progress(), RECORD_BYTES, decoder);
+            return;
+        }
+        try (Snapshot snapshot = store.openSnapshot(chain, RECORD_BYTES)) {
+            for (CommitRecord record = snapshot.sealNextRecord(); record != null; record = snapshot.sealNextRecord()) {
+                decoder.accept(record);
+            }
+        }
+    }
+
+    /** Deletes the files. */
+    @Override
+    public void close() {
+        try (store) {
+            store.wipe();
+        }
+    }
+
+    private void replayChangelog(ChangelogSource source, int partition, List<StoreDefinition> definitions) {
+        Changelog changelog = source.openChangelog(partition);
+        long logStart = source.getOffsets(partition).start();
+        CommittedRecord last = source.findLastCommit(partition);
+        changelog.checkLogStart(logStart, last == null ? null : last.record().getHeader());
+        if (last != null) {
+            ScratchReplay replay = new ScratchReplay(store, changelog.partition(), last, new BlockingScheduling());
+            source.readCommits(partition, replay.getStartOffset(), last.offset() + 1, replay::applyCommit);
+            replay.verifyState(definitions);
+        }
+    }
+}
