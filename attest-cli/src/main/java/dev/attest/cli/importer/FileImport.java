@@ -21,6 +21,10 @@ import java.util.zip.ZipException;
 /** One pass over one file, which sends or only validates its rows. */
 final class FileImport {
     private static final long CHECKPOINT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A checkpoint sends a partial batch to every partition, so a slow one is repeated less often. */
+    private static final long MAX_CHECKPOINT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
+
     private static final int ROWS_PER_CLOCK_READ = 1024;
     private static final int MAX_REPORTED_ERRORS = 20;
 
@@ -82,10 +86,13 @@ final class FileImport {
                     reader.checkRow(row);
                     decoder.decodeRow(row);
                     if (rowCount % ROWS_PER_CLOCK_READ == 0 && System.nanoTime() >= checkpointNs) {
+                        long flushStartNs = System.nanoTime();
                         sender.flushBatches();
                         resumePoint.writeRowCount(rowCount);
                         output.printf(Locale.ROOT, "%s: %,d rows sent%n", file, rowCount);
-                        checkpointNs = System.nanoTime() + CHECKPOINT_INTERVAL_NS;
+                        long flushNs = System.nanoTime() - flushStartNs;
+                        checkpointNs = System.nanoTime()
+                                + Math.min(MAX_CHECKPOINT_INTERVAL_NS, CHECKPOINT_INTERVAL_NS + 10 * flushNs);
                     }
                 }
             } catch (InvalidRowException e) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -37,6 +38,8 @@ final class ImportProgress {
     private final Duration timeout;
     private final PrintWriter output;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private final AtomicLong unlimitedUntilNs = new AtomicLong(System.nanoTime());
+    private volatile boolean isUnlimited;
 
     /** @param timeout a wait fails if the workers commit none of the batches for this long */
     ImportProgress(int partitionCount, Supplier<Positions> source, Duration timeout, PrintWriter output) {
@@ -63,7 +66,18 @@ final class ImportProgress {
      * Payments wait for the batches before them. In an application that has payments, this therefore limits a
      * partition's backlog to about what its task has applied within {@link #WINDOW_NS}.
      */
-    synchronized void waitForCapacity(int partition) {
+    void waitForCapacity(int partition) {
+        // One sender at a time asks whether payments have begun, and the others continue meanwhile.
+        long deadlineNs = unlimitedUntilNs.get();
+        long nowNs = System.nanoTime();
+        if (!isUnlimited
+                || (nowNs - deadlineNs > 0
+                        && unlimitedUntilNs.compareAndSet(deadlineNs, nowNs + 2 * POLL_INTERVAL_NS))) {
+            waitForBacklog(partition);
+        }
+    }
+
+    private synchronized void waitForBacklog(int partition) {
         waitUntil(
                 () -> {
                     Positions latest = samples.getLast().positions();
@@ -107,6 +121,7 @@ final class ImportProgress {
     private void refreshPositions() {
         if (samples.isEmpty() || System.nanoTime() - samples.getLast().timeNs() >= POLL_INTERVAL_NS) {
             Positions positions = source.get();
+            isUnlimited = !positions.hasPayments();
             long nowNs = System.nanoTime();
             samples.add(new Sample(nowNs, positions));
             samples.removeIf(sample -> nowNs - sample.timeNs() > WINDOW_NS + POLL_INTERVAL_NS);

@@ -53,6 +53,9 @@ record ImportTopic(Admin admin, String applicationId, TopicDescription descripti
         ClusterAdmin.waitForLeaders(admin, description.name(), getPartitionCount());
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.PRODUCER);
         settings.putIfAbsent("compression.type", "lz4");
+        // The producer visits every partition after each write to a socket, so writes and requests must be large.
+        settings.putIfAbsent("send.buffer.bytes", -1);
+        settings.putIfAbsent("max.request.size", 4 << 20);
         // The markers and the totals rely on the order and the durability of confirmed writes.
         settings.putAll(Map.of("acks", "all", "enable.idempotence", true));
         return new ImportSession(

@@ -20,6 +20,9 @@ final class ImportWriter implements RowDecoder.Router {
     private final ImportBatch[] batches;
     private final int batchBytes;
 
+    /** The first row's partition, which gets full batches, because an exported file has no other. */
+    private int firstIndex = -1;
+
     /**
      * @param partitionerMismatch why rows without a partition field must be refused, or null
      * @param writerCount the number of writers that share the heap
@@ -45,7 +48,10 @@ final class ImportWriter implements RowDecoder.Router {
                     Field.PARTITION + " is " + partition + "; expected 0 to " + (batches.length - 1));
         }
         int index = partition == null ? partitioner.selectPartition(merchant, batches.length) : partition.intValue();
-        if (batches[index].getSizeBytes() >= batchBytes) {
+        if (firstIndex < 0) {
+            firstIndex = index;
+        }
+        if (batches[index].getSizeBytes() >= (index == firstIndex ? MAX_BATCH_BYTES : batchBytes)) {
             sendBatch(index);
         }
         return batches[index];

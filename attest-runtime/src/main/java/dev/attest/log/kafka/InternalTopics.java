@@ -26,6 +26,9 @@ final class InternalTopics {
     /** {@code deleteRecords} frees whole segments only. */
     private static final String SEGMENT_BYTES = String.valueOf(64 << 20);
 
+    /** A time index needs 12 bytes for each 4 KiB of its segment. */
+    private static final int SEGMENT_BYTES_PER_INDEX_BYTE = 256;
+
     private final AttestConfig config;
     private final Topics topics;
     private final int taskCount;
@@ -84,6 +87,11 @@ final class InternalTopics {
         Map<String, String> merged = createSettings(Map.of("segment.bytes", SEGMENT_BYTES));
         merged.putAll(UNLIMITED_RETENTION);
         merged.putAll(settings);
+        // The broker's read-ahead loads a sparse index file whole, which takes seconds for thousands of 10 MiB each.
+        long indexBytes = Long.parseLong(
+                        merged.getOrDefault("segment.bytes", SEGMENT_BYTES).strip())
+                / SEGMENT_BYTES_PER_INDEX_BYTE;
+        merged.putIfAbsent("segment.index.bytes", String.valueOf(indexBytes));
         return topic.configs(merged);
     }
 
