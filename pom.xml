@@ -102,7 +102,12 @@
         <artifactId>aircompressor</artifactId>
         <version>2.0.3</version>
       </dependency>
-      <!-- The version that kafka-clients uses at run time. -->
+      <!-- The two versions that kafka-clients uses at run time. -->
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-17</version>
+      </dependency>
       <dependency>
         <groupId>at.yawk.lz4</groupId>
         <artifactId>lz4-java</artifactId>

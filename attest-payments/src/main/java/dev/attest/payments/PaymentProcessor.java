@@ -22,11 +22,13 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     private final WindowedSet<byte[], byte[]> seenIds;
     private final KeyValueStore<byte[], Total> totals;
     private final Output<byte[], byte[]> results;
+    private final TaskContext task;
     private final ResultWriter writer;
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
 
     PaymentProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Topic<byte[], byte[]> resultTopic) {
+        this.task = task;
         seenIds = task.getWindowedSet(seenIdsSpec);
         totals = task.getKeyValueStore(Payments.TOTALS);
         results = task.getOutput(resultTopic);
@@ -54,9 +56,14 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     @Override
     public boolean reject(InputRecord<byte[], byte[]> record, String reason) {
         // The writer takes printable ASCII that needs no escape.
-        emitResult(
-                record,
-                writer.writeRejected(reason.replace('"', '\'').replaceAll("[^ -~]|\\\\", "?"), record.getOffset()));
+        byte[] result =
+                writer.writeRejected(reason.replace('"', '\'').replaceAll("[^ -~]|\\\\", "?"), record.getOffset());
+        try {
+            emitResult(record, result);
+        } catch (InvalidRecordException e) {
+            // The output refuses the record's timestamp.
+            results.emit(record.getKey(), result, task.getStreamTimeMs(), List.of());
+        }
         return true;
     }
 

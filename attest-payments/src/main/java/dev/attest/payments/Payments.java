@@ -58,7 +58,7 @@ public final class Payments {
                 .addUncompactedOutput(results, Partitioning.SAME_AS_INPUT)
                 .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
                 .addInput(IMPORTS, InputMode.PRIORITY, task -> new ImportProcessor(task, seenIds, partitioner))
-                .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant)
+                .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant, seenIds)
                 .addQuery(TOTALS_QUERY)
                 .allowDryRuns()
                 .build();

@@ -73,7 +73,10 @@ public record Application(
 
     /** The arguments of {@link ApplicationBuilder#checkPartitioning}. */
     public record PartitionCheckBinding<K>(
-            Partitioner partitioner, KeyValueSpec<K, ?> store, Function<K, byte[]> toInputKey) {}
+            Partitioner partitioner,
+            KeyValueSpec<K, ?> store,
+            Function<K, byte[]> toInputKey,
+            List<WindowedSetSpec<?, ?>> sets) {}
 
     /** Starts an empty description. */
     public static ApplicationBuilder builder() {

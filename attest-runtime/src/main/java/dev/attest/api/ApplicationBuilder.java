@@ -128,11 +128,15 @@ public final class ApplicationBuilder {
      * @param store a store of this application with an entry for each key that has state. A task reads it once, when it
      *     first runs with the check
      * @param toInputKey gives the serialized input key that a key of {@code store} belongs to
+     * @param sets windowed sets whose serialized keys are input keys, and can be missing from {@code store}
      */
     public <K> ApplicationBuilder checkPartitioning(
-            Partitioner partitioner, KeyValueSpec<K, ?> store, Function<K, byte[]> toInputKey) {
+            Partitioner partitioner,
+            KeyValueSpec<K, ?> store,
+            Function<K, byte[]> toInputKey,
+            WindowedSetSpec<?, ?>... sets) {
         addDeclaration("the partition check");
-        partitionCheck = new Application.PartitionCheckBinding<>(partitioner, store, toInputKey);
+        partitionCheck = new Application.PartitionCheckBinding<>(partitioner, store, toInputKey, List.of(sets));
         return this;
     }
 

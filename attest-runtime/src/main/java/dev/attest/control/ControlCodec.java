@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Beacon;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Endpoint;
@@ -190,6 +191,7 @@ public final class ControlCodec {
                 definition.topics().entrySet(),
                 topic -> writer.writeString(topic.getKey()).writeEnum(topic.getValue()));
         writeStores(writer, definition.stores());
+        writer.writeEnum(definition.partitioner());
     }
 
     private static void writeStores(WireWriter writer, SortedMap<String, StoreDefinition> stores) {
@@ -298,7 +300,10 @@ public final class ControlCodec {
     }
 
     private static Definition readDefinition(WireReader reader) {
-        return new Definition(readMap(reader, name -> reader.readEnum(Definition.TopicRole.class)), readStores(reader));
+        return new Definition(
+                readMap(reader, name -> reader.readEnum(Definition.TopicRole.class)),
+                readStores(reader),
+                reader.readEnum(Partitioner.class));
     }
 
     private static SortedMap<String, StoreDefinition> readStores(WireReader reader) {

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
@@ -10,8 +11,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
-/** The parts of an application on which its workers must agree: each topic's role, and the stores with their windows. */
-public record Definition(SortedMap<String, TopicRole> topics, SortedMap<String, StoreDefinition> stores) {
+/** What an application's workers must agree on: each topic's role, the stores with their windows, and the partitioner. */
+public record Definition(
+        SortedMap<String, TopicRole> topics, SortedMap<String, StoreDefinition> stores, Partitioner partitioner) {
     /** What the tasks do with a topic. A dead-letter topic is an output. */
     public enum TopicRole {
         INPUT("input"),
@@ -29,6 +31,7 @@ public record Definition(SortedMap<String, TopicRole> topics, SortedMap<String, 
         }
     }
 
+    /** Describes an application that does not check its partitioning. */
     public static Definition create(Topics topics, List<StoreDefinition> stores) {
         SortedMap<String, TopicRole> roles = new TreeMap<>();
         topics.inputs().forEach(topic -> roles.put(topic, TopicRole.INPUT));
@@ -37,7 +40,25 @@ public record Definition(SortedMap<String, TopicRole> topics, SortedMap<String, 
                         topic, topics.inputs().contains(topic) ? TopicRole.INPUT_AND_OUTPUT : TopicRole.OUTPUT));
         SortedMap<String, StoreDefinition> storesByName = new TreeMap<>();
         stores.forEach(store -> storesByName.put(store.name(), store));
-        return new Definition(roles, storesByName);
+        return new Definition(roles, storesByName, Partitioner.ANY);
+    }
+
+    public Definition withPartitioner(Partitioner value) {
+        return new Definition(topics, stores, value);
+    }
+
+    /**
+     * Returns whether a worker with this definition can run tasks under {@code agreed}, and leave their state valid for the
+     * other workers. It may have other outputs.
+     */
+    boolean canRunUnder(Definition agreed) {
+        return partitioner == agreed.partitioner && removeOutputs().hasSameParts(agreed.removeOutputs());
+    }
+
+    private Definition removeOutputs() {
+        Set<String> names = new TreeSet<>(topics.keySet());
+        names.removeIf(this::isOnlyOutput);
+        return retainParts(names, stores.keySet());
     }
 
     public boolean isInput(String topic) {
@@ -54,7 +75,7 @@ public record Definition(SortedMap<String, TopicRole> topics, SortedMap<String, 
         return own != null && own.kind() == store.kind() ? own.windowSeconds() : 0;
     }
 
-    /** Returns whether the two differ at most in their windows. */
+    /** Returns whether the two differ at most in their windows and partitioners. */
     boolean hasSameParts(Definition other) {
         return listParts().equals(other.listParts());
     }
@@ -79,12 +100,15 @@ public record Definition(SortedMap<String, TopicRole> topics, SortedMap<String, 
                         .formatted(store.name(), previousSeconds, store.windowSeconds()));
             }
         }
+        if (partitioner != previous.partitioner) {
+            changes.add("changes the partitioner from " + previous.partitioner + " to " + partitioner);
+        }
         return changes.isEmpty() ? "changes nothing" : String.join(", ", changes);
     }
 
     /** Returns the part of this definition that has the given names. */
     Definition retainParts(Set<String> topicNames, Set<String> storeNames) {
-        Definition part = new Definition(new TreeMap<>(topics), new TreeMap<>(stores));
+        Definition part = new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner);
         part.topics.keySet().retainAll(topicNames);
         part.stores.keySet().retainAll(storeNames);
         return part;
@@ -95,7 +119,7 @@ public record Definition(SortedMap<String, TopicRole> topics, SortedMap<String, 
         SortedMap<String, StoreDefinition> changed = new TreeMap<>();
         stores.forEach((name, store) ->
                 changed.put(name, new StoreDefinition(name, store.kind(), computeSeconds.applyAsLong(store))));
-        return new Definition(topics, changed);
+        return new Definition(topics, changed, partitioner);
     }
 
     private SortedSet<String> listParts() {

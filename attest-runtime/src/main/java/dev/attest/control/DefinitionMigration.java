@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
@@ -50,8 +51,11 @@ final class DefinitionMigration implements AutoCloseable {
             return null;
         }
         Definition pinned = selectPinnedParts(identities);
-        // After the loss of the control topic, the identity record names the internal topics alone.
-        Definition candidate = pinned.topics().isEmpty() ? own : pinned;
+        boolean wasControlTopicLost = pinned.topics().keySet().stream().noneMatch(own::isInput);
+        // A canary must not name the partitioner for all workers.
+        Definition candidate = wasControlTopicLost
+                ? own
+                : own.partitioner() == Partitioner.LEARNED ? pinned : pinned.withPartitioner(Partitioner.ANY);
         List<String> expectedInputs = candidate.topics().keySet().stream()
                 .filter(topic -> own.isInput(topic) && !topics.managed().contains(topic))
                 .toList();
@@ -67,7 +71,7 @@ final class DefinitionMigration implements AutoCloseable {
                         topics, "it has used topic " + input + " as input, which this worker uses as output");
             }
         }
-        if (pinned.topics().isEmpty() || expectedInputs.stream().anyMatch(inputs::contains)) {
+        if (wasControlTopicLost || expectedInputs.stream().anyMatch(inputs::contains)) {
             return candidate;
         }
         nextSearchMs = scheduling.getNowMs() + SEARCH_INTERVAL_MS;

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Member;
@@ -77,7 +78,7 @@ final class IdentityRegistration implements AutoCloseable {
         return isAdmitted;
     }
 
-    /** Returns the agreement, or null unless it has this worker's topics and stores and they are pinned. Thread-safe. */
+    /** Returns the agreement, or null unless this worker can run tasks under it and has pinned it. Thread-safe. */
     @Nullable
     Agreement getRunnableAgreement() {
         return runnableAgreement;
@@ -187,11 +188,21 @@ final class IdentityRegistration implements AutoCloseable {
 
     /** Returns whether nothing remains to be written for {@code agreement}. */
     private boolean adoptAgreement(Agreement agreement, Identity actual) {
-        if (!own.hasSameParts(agreement.getDefinition())) {
+        Definition agreed = agreement.getDefinition();
+        // No definition changes while a worker of format version 1 counts, and learning changes no result.
+        boolean mayLearn = own.partitioner() == Partitioner.LEARNED
+                && agreed.partitioner() == Partitioner.ANY
+                && control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel());
+        if (!own.canRunUnder(mayLearn ? agreed.withPartitioner(Partitioner.LEARNED) : agreed)) {
             runnableAgreement = null;
             return true;
         }
-        Identity expected = new Identity(actual.clusterId(), actual.topics(), listPinnedStores(agreement));
+        SortedMap<String, ControlRecord.PinnedTopic> pinnedTopics = new TreeMap<>(actual.topics());
+        pinnedTopics
+                .keySet()
+                .removeIf(topic ->
+                        own.topics().containsKey(topic) && !agreed.topics().containsKey(topic));
+        Identity expected = new Identity(actual.clusterId(), pinnedTopics, listPinnedStores(agreement));
         if (!control.getIdentities().contains(expected)) {
             if (reconciler.pollReady()) {
                 reconciler.append(expected);
@@ -222,9 +233,9 @@ final class IdentityRegistration implements AutoCloseable {
     private void logDifference(Agreement agreement) {
         if (!own.equals(agreement.getDefinition())) {
             LOGGER.warn(
-                    "This worker's definition {}. Until all workers have the same one, this worker {}. See 'attest upgrade'",
+                    "This worker's definition {}. Until that is agreed, this worker {}. See 'attest upgrade'",
                     own.describeChange(agreement.getDefinition()),
-                    runnableAgreement == null ? "runs no task" : "applies the agreed windows instead of its own");
+                    runnableAgreement == null ? "runs no task" : "uses the agreed dead-letter topic and windows");
         }
     }
 

@@ -96,7 +96,7 @@ public final class LogMonitor implements AutoCloseable {
                 .partitionCount();
     }
 
-    /** Returns whether this worker must get no task, because not all workers have its topics and stores. */
+    /** Returns whether this worker must get no task, because it cannot run under the agreed definition. */
     public boolean isAwaitingAgreement() {
         return isAwaitingAgreement;
     }

@@ -75,7 +75,9 @@ public final class UpgradeCoordinator {
                             && liveWorkers.stream().anyMatch(member.worker()::hasSameDirectory))
                     .forEach(reconciler::appendTombstone);
             raiseLevel();
-            changeDefinition(members);
+            if (!adoptMajorityDefinition(members)) {
+                changeDefinition(members);
+            }
         }
     }
 
@@ -98,6 +100,41 @@ public final class UpgradeCoordinator {
             LOGGER.info("Raising the feature level to {}, which all workers support", FeatureLevel.LATEST.getNumber());
             reconciler.append(new ControlRecord.Level(FeatureLevel.LATEST));
         }
+    }
+
+    /**
+     * Returns whether it has proposed a definition that most workers wait for. This keeps half of the workers running during
+     * a rolling deployment. A removal loses the content of a store, so it needs all workers.
+     */
+    private boolean adoptMajorityDefinition(List<Member> members) {
+        Agreement agreement = control.getAgreement();
+        if (agreement == null || control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())) {
+            return false;
+        }
+        Definition agreed = agreement.getRecordedDefinition();
+        for (Definition next : control.getRoster().listDefinitions()) {
+            if (!next.canRunUnder(agreed)
+                    && agreed.listPartsMissingFrom(next).isEmpty()
+                    && hasMajority(next, members)) {
+                // A recorded window gets pinned, which requires all workers.
+                Definition proposed = next.withWindows(store ->
+                        agreed.stores().getOrDefault(store.name(), store).windowSeconds());
+                LOGGER.warn("Most workers have a new definition, which {}", proposed.describeChange(agreed));
+                reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), proposed));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasMajority(Definition definition, List<Member> members) {
+        long supporterCount = members.stream()
+                .filter(member -> definition.equals(member.definition()) && !isAbsentFor(member, 0))
+                .count();
+        long replacedCount = members.stream()
+                .filter(member -> isAbsentFor(member, REPLACEMENT_TIMEOUT_MS))
+                .count();
+        return supporterCount > 1 && 2 * supporterCount > members.size() - Math.min(supporterCount, replacedCount);
     }
 
     private void changeDefinition(List<Member> members) {

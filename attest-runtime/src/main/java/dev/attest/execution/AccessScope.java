@@ -10,9 +10,15 @@ final class AccessScope {
     /** Not volatile: whichever value another thread reads, it is never that thread. */
     private @Nullable Thread owner;
 
+    private final CallRevocation revocation = new CallRevocation();
     private long callIndex;
 
+    CallRevocation getRevocation() {
+        return revocation;
+    }
+
     void enter() {
+        revocation.throwIfRevoked();
         owner = Thread.currentThread();
     }
 
@@ -27,8 +33,13 @@ final class AccessScope {
     }
 
     @SuppressWarnings("ReferenceEquality") // Threads are compared by identity.
+    boolean isOwner(Thread thread) {
+        return owner == thread;
+    }
+
     void checkAccess() {
-        if (owner != Thread.currentThread()) {
+        revocation.throwIfRevoked();
+        if (!isOwner(Thread.currentThread())) {
             throw new IllegalStateException(
                     "stores, scans and outputs can be used only during the call of the processor,"
                             + " handler or readCommitted function that they belong to, and only on its thread");

@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
+import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
@@ -13,6 +14,7 @@ import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,31 @@ public final class ApplicationProgram implements Program {
     @Override
     public Program withStores(List<StoreDefinition> agreedStores) {
         return new ApplicationProgram(this, agreedStores);
+    }
+
+    @Override
+    public Program retainDeadLetterTopic(Set<String> names) {
+        if (application.deadLetterTopic() == null || names.contains(application.deadLetterTopic())) {
+            return this;
+        }
+        Application retained = new Application(
+                application.inputs(),
+                application.outputs(),
+                application.stores(),
+                application.timers(),
+                application.windows(),
+                null,
+                application.allowsDryRuns(),
+                application.partitionCheck(),
+                application.queries());
+        return new ApplicationProgram(retained, topics.applicationId()).withStores(stores);
+    }
+
+    @Override
+    public Partitioner getPartitioner() {
+        return application.partitionCheck() == null
+                ? Partitioner.ANY
+                : application.partitionCheck().partitioner();
     }
 
     @Override

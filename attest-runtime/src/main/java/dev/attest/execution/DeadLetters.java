@@ -27,7 +27,8 @@ public final class DeadLetters {
                 record,
                 null,
                 cause,
-                (key, value, headers) -> outputs.addRecord(destination, key, value, record.timestamp(), headers));
+                (key, value, headers) -> outputs.addRecord(
+                        destination, key, value, destination.limitTimestamp(record.timestamp()), headers));
     }
 
     /** Writes {@code record} with the error headers, or only those if it has a {@code defect} or is too large. */

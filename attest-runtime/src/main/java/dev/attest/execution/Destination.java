@@ -15,18 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Destination {
     private final String topic;
-    /** Added partitions stay unused, so that each key's records stay in one partition and in order. */
     private final int partitionCount;
 
     private final LogDescription.Topic description;
     private final TaskScope scope;
     private final int taskPartition;
     private final boolean isPartitionKept;
+    private long brokerTimeMs;
 
     Destination(String topic, Partitioning partitioning, ExecutionContext context, int taskCount, TaskScope scope) {
         description = describeTopic(context, topic);
         this.topic = topic;
-        partitionCount = context.queries().getPinnedPartitionCount(topic);
+        partitionCount = scope.getOutputPartitionCounts().getCount(topic);
         this.scope = scope;
         taskPartition = context.partition() % partitionCount;
         isPartitionKept = partitioning == Partitioning.SAME_AS_INPUT && partitionCount == taskCount;
@@ -60,15 +60,24 @@ final class Destination {
         }
     }
 
+    /** Applies to an input's timestamp too, which can have been written under a higher limit. */
     void checkTimestamp(long timestampMs) {
-        if (timestampMs <= description.maxTimestampLeadMs()) {
-            return;
+        if (!acceptsTimestamp(timestampMs)) {
+            throw new InvalidRecordException("a record for topic " + topic + " has timestamp " + timestampMs
+                    + ", which is " + (timestampMs - brokerTimeMs) + " ms ahead; message.timestamp.after.max.ms is "
+                    + description.maxTimestampLeadMs());
         }
-        long leadMs = timestampMs - scope.readBrokerTimeMs(timestampMs - description.maxTimestampLeadMs());
-        if (leadMs > description.maxTimestampLeadMs()) {
-            throw new InvalidRecordException(
-                    "a record for topic " + topic + " has timestamp " + timestampMs + ", which is " + leadMs
-                            + " ms ahead; message.timestamp.after.max.ms is " + description.maxTimestampLeadMs());
+    }
+
+    /** Returns {@code timestampMs}, or the brokers' time if they would refuse it. */
+    long limitTimestamp(long timestampMs) {
+        return acceptsTimestamp(timestampMs) ? timestampMs : brokerTimeMs;
+    }
+
+    private boolean acceptsTimestamp(long timestampMs) {
+        if (timestampMs - brokerTimeMs > description.maxTimestampLeadMs()) {
+            brokerTimeMs = scope.readBrokerTimeMs(timestampMs - description.maxTimestampLeadMs());
         }
+        return timestampMs - brokerTimeMs <= description.maxTimestampLeadMs();
     }
 }

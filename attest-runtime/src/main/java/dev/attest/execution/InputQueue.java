@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
+import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
@@ -27,14 +28,21 @@ final class InputQueue implements AutoCloseable {
     private long blockedOffset = -1;
     private long blockedSinceMs;
 
-    InputQueue(String topic, ExecutionContext context) {
+    InputQueue(String topic, boolean isTable, ExecutionContext context) {
         batchStart =
                 context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
         batchEnd = batchStart;
         markedOffset = batchStart.offset();
         this.context = context;
         partition = new TopicPartition(topic, context.partition());
-        cursor = context.reader().openCursor(partition, batchStart, context.wakeup());
+        cursor = isTable || batchStart.offset() == LogReader.EARLIEST
+                ? context.reader().openCursor(partition, batchStart, context.wakeup())
+                : context.reader()
+                        .openGaplessCursor(
+                                partition,
+                                batchStart,
+                                InputGaps.getFirstRequiredOffset(context.progress(), topic),
+                                context.wakeup());
     }
 
     /** Takes batches from the cursor until one has a record, and returns whether the queue has one. */

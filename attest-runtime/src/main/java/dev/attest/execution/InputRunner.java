@@ -5,7 +5,9 @@ import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Processor;
 import dev.attest.api.SliceDeserializer;
+import dev.attest.api.TransientException;
 import dev.attest.log.FetchedRecords;
+import dev.attest.program.FailurePolicy;
 import dev.attest.program.FailurePolicy.Outcome;
 import dev.attest.program.FailurePolicy.Removal;
 import dev.attest.program.InterruptedStoreException;
@@ -153,11 +155,17 @@ final class InputRunner<K, V> {
         long removedOffset = removal != null && removal.record().source().equals(topic)
                 ? removal.record().position()
                 : -1;
+        RecordId held = scope.getFailurePolicy().getHeldRecord();
+        long heldOffset = held != null && held.source().equals(topic) ? held.position() : -1;
         long groupBytes = 0;
         for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
             groupBytes += records.getValueLength(index);
             if (removal != null && records.getOffset(index) == removedOffset) {
                 prepared.addLast(removal);
+                continue;
+            }
+            if (records.getOffset(index) == heldOffset) {
+                prepared.addLast(new TransientException(FailurePolicy.HOLD_REASON));
                 continue;
             }
             if (records.getDefect() != null) {

@@ -3,6 +3,7 @@ package dev.attest.execution;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.WindowedSetBuffer;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -19,6 +20,11 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
     PendingMembers(WindowedSetBuffer store, RecordTransaction transaction) {
         this.store = store;
         this.transaction = transaction;
+    }
+
+    @Override
+    public Iterator<byte[]> iterateKeys() {
+        return store.iterateKeys();
     }
 
     @Override

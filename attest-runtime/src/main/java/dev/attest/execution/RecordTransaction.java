@@ -103,6 +103,7 @@ final class RecordTransaction {
 
     /** Follows user code that has returned, and throws an error that it has swallowed. */
     void rethrowStoreInterruption() {
+        access.getRevocation().throwIfRevoked();
         if (storeInterruption != null) {
             throw storeInterruption;
         }
@@ -123,6 +124,7 @@ final class RecordTransaction {
 
     /** Discards the writes of a call that threw {@code cause}. Returns the failure to report, or throws that of the store or a {@link PendingAnswerException}. */
     Throwable abort(Throwable cause) {
+        access.getRevocation().throwIfRevoked();
         discardWrites();
         rethrowStoreFailure();
         if (storeInterruption != null) {

@@ -5,7 +5,9 @@ import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.TimerHandler;
+import dev.attest.api.TransientException;
 import dev.attest.api.WindowHandler;
+import dev.attest.program.FailurePolicy;
 import dev.attest.program.FailurePolicy.Outcome;
 import dev.attest.program.FailurePolicy.Removal;
 import dev.attest.program.ProcessingException;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Fires timers, closes windows and expires entries, one at a time and in the order of their times. */
 final class Scheduler {
@@ -29,6 +32,9 @@ final class Scheduler {
     private final TaskScope scope;
     private final List<Schedule> schedules = new ArrayList<>();
     private final List<Supplier<Schedule>> factories = new ArrayList<>();
+
+    private @Nullable Schedule currentSchedule;
+    private byte @Nullable [] currentKey;
 
     /** Opens the queues. */
     Scheduler(Application application, TaskScope scope) {
@@ -83,6 +89,12 @@ final class Scheduler {
                 scope.getEntries(schedule.storeName()).delete(queueKey);
                 scope.getFailurePolicy().onRemoved(removal);
             } else {
+                RecordId held = scope.getFailurePolicy().getHeldRecord();
+                if (held != null && held.position() == dueMs && held.equals(createId(schedule, queueKey))) {
+                    throw new TransientException(FailurePolicy.HOLD_REASON);
+                }
+                currentSchedule = schedule;
+                currentKey = queueKey;
                 schedule.action().run(queueKey);
                 transaction.rethrowStoreInterruption();
             }
@@ -90,8 +102,18 @@ final class Scheduler {
             // A handler's fields can reflect the writes that are discarded.
             schedules.clear();
             throw new ProcessingException(createId(schedule, queueKey), transaction.abort(cause));
+        } finally {
+            currentKey = null;
         }
         transaction.commit();
+    }
+
+    /** See {@link dev.attest.program.Execution#findCurrentRecord}. */
+    @Nullable
+    RecordId findCurrentEntry() {
+        Schedule schedule = currentSchedule;
+        byte[] key = currentKey;
+        return schedule == null || key == null ? null : createId(schedule, key);
     }
 
     /** Returns whether {@code entry} was due and is not first in its queue. */

@@ -68,10 +68,7 @@ final class StagedOutputs extends RecordTransaction.Participant {
         Header[] headerArray = headers.toArray();
         long contentBytes = PackedRecords.computeContentBytes(key, value, headerArray);
         destination.checkRecord(key, contentBytes);
-        // An output topic accepts every timestamp that the inputs do, which a worker checks at start.
-        if (timestampMs > defaultTimestampMs) {
-            destination.checkTimestamp(timestampMs);
-        }
+        destination.checkTimestamp(timestampMs);
         if (!records.hasUnmarkedRecords()) {
             transaction.enlist(this);
         }

@@ -4,10 +4,14 @@ import dev.attest.api.Application;
 import dev.attest.api.PartitionCheck;
 import dev.attest.api.Partitioner;
 import dev.attest.api.TransientException;
+import dev.attest.api.WindowedSetSpec;
 import dev.attest.store.KeyValueBuffer;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,11 @@ final class StatePartitionCheck implements PartitionCheck {
     /** The first key of {@link #store} that {@link #evidence} may lack, or null once it has all. */
     private byte @Nullable [] scanStart;
 
+    /** The sets whose keys {@link #evidence} may lack. {@link #setKeys} belongs to the first. */
+    private final Queue<WindowedSetSpec<?, ?>> unscannedSets = new ArrayDeque<>();
+
+    private @Nullable Iterator<byte[]> setKeys;
+
     <K> StatePartitionCheck(
             Application.PartitionCheckBinding<K> binding,
             TaskScope scope,
@@ -41,22 +50,49 @@ final class StatePartitionCheck implements PartitionCheck {
                 scope.getStores().bind(binding.store(), binding.store().keySerde());
         toInputKey = storeKey -> binding.toInputKey().apply(keys.decode(storeKey.clone()));
         scanStart = partitionCount == 1 || evidence.loadAttribute(attributes) ? null : Scans.FIRST_KEY;
+        if (scanStart != null) {
+            unscannedSets.addAll(binding.sets());
+        }
     }
 
     /** Learns from a slice of the keys that had state before the check was declared. Returns whether more are left. */
     boolean scanSlice() {
-        byte[] start = scanStart;
-        return start != null
-                && scope.callReadOnly(() -> scanFrom(start), () -> "reading the keys of the partition check");
+        return isScanning() && scope.callReadOnly(this::scanKeys, () -> "reading the keys of the partition check");
     }
 
-    private boolean scanFrom(byte[] start) {
+    private boolean isScanning() {
+        return (scanStart != null || !unscannedSets.isEmpty()) && !evidence.isRefuted();
+    }
+
+    private boolean scanKeys() {
+        if (scanStart != null) {
+            scanStore(scanStart);
+        }
+        if (scanStart == null && isScanning()) {
+            scanFirstSet();
+        }
+        return isScanning();
+    }
+
+    private void scanFirstSet() {
+        if (setKeys == null) {
+            setKeys = scope.iterateKeys(unscannedSets.element());
+        }
+        for (int count = 0; count < KEYS_PER_SLICE && setKeys.hasNext(); count++) {
+            evidence.addKey(setKeys.next());
+        }
+        if (!setKeys.hasNext()) {
+            setKeys = null;
+            unscannedSets.remove();
+        }
+    }
+
+    private void scanStore(byte[] start) {
         List<Map.Entry<byte[], byte[]>> entries = store.scan(start, null, KEYS_PER_SLICE);
         entries.forEach(entry -> evidence.addKey(toInputKey.apply(entry.getKey())));
-        scanStart = entries.size() < KEYS_PER_SLICE || evidence.isRefuted()
+        scanStart = entries.size() < KEYS_PER_SLICE
                 ? null
                 : Scans.getSuccessor(entries.get(KEYS_PER_SLICE - 1).getKey());
-        return scanStart != null;
     }
 
     /** Returns whether a misrouted record would be detected. */
@@ -70,9 +106,9 @@ final class StatePartitionCheck implements PartitionCheck {
         if (partitionCount == 1) {
             return OptionalInt.empty();
         }
-        if (scanStart != null && configured == Partitioner.LEARNED) {
+        if (isScanning() && configured == Partitioner.LEARNED) {
             throw scope.getTransaction()
-                    .interruptCall(new PendingAnswerException("the scan of the task's keys", () -> scanStart == null));
+                    .interruptCall(new PendingAnswerException("the scan of the task's keys", () -> !isScanning()));
         }
         Partitioner partitioner = getPartitioner();
         int expected = partitioner == null ? -1 : partitioner.selectPartition(key, partitionCount);
@@ -106,7 +142,7 @@ final class StatePartitionCheck implements PartitionCheck {
     }
 
     void saveAttributes(Map<String, String> attributes) {
-        if (scanStart == null && partitionCount > 1) {
+        if (!isScanning() && partitionCount > 1) {
             evidence.saveAttribute(attributes);
         }
     }
@@ -115,6 +151,6 @@ final class StatePartitionCheck implements PartitionCheck {
         if (Partitioner.HASHES.contains(configured)) {
             return configured;
         }
-        return scanStart == null ? evidence.getPartitioner() : null;
+        return isScanning() ? null : evidence.getPartitioner();
     }
 }

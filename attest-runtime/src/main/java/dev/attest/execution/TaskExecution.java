@@ -4,6 +4,7 @@ import dev.attest.api.Application;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
+import dev.attest.program.CallTimeoutException;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
@@ -44,6 +45,7 @@ final class TaskExecution implements Execution {
     private InputProgress drainedProgress;
     private boolean hasUndrainedWork;
     private long processedCount;
+    private volatile @Nullable ProcessingException timeout;
 
     TaskExecution(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
         this.application = application;
@@ -57,7 +59,7 @@ final class TaskExecution implements Execution {
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             String topic = binding.topic().resolveName(topics.applicationId());
-            InputQueue queue = new InputQueue(topic, context);
+            InputQueue queue = new InputQueue(topic, binding.isTable(), context);
             var checks =
                     new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());
             inputs.add(new InputRunner<>(binding, topic, queue, checks, scope, deadLetters));
@@ -69,6 +71,9 @@ final class TaskExecution implements Execution {
 
     @Override
     public boolean processInput() {
+        if (timeout != null) {
+            throw timeout;
+        }
 
         if (scheduler == null) {
             scheduler = new Scheduler(application, scope);
@@ -116,7 +121,17 @@ final class TaskExecution implements Execution {
                 .map(InputRunner::findCurrentRecord)
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElse(null);
+                .orElse(scheduler == null ? null : scheduler.findCurrentEntry());
+    }
+
+    @Override
+    public @Nullable ProcessingException abandonCall(Thread thread) {
+        RecordId record = findCurrentRecord();
+        if (record == null || !scope.getAccess().getRevocation().tryRevoke(thread, scope.getAccess())) {
+            return null;
+        }
+        timeout = new ProcessingException(record, new CallTimeoutException(thread));
+        return timeout;
     }
 
     @Override
@@ -137,6 +152,9 @@ final class TaskExecution implements Execution {
 
     @Override
     public boolean hasStagedProgress() {
+        if (timeout != null) {
+            return false;
+        }
         for (InputRunner<?, ?> input : inputs) {
             hasUndrainedWork |= input.getQueue().hasMovedSinceMark();
         }

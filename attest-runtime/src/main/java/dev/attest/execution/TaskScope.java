@@ -23,6 +23,7 @@ import dev.attest.runtime.Request;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +43,7 @@ final class TaskScope implements TaskContext {
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final TypedStores stores;
     private final TaskTime time;
+    private final OutputPartitionCounts outputPartitionCounts;
     private final @Nullable StatePartitionCheck partitionCheck;
     private @Nullable InputChecks currentInput;
     private @Nullable Request<Long> brokerTimeRequest;
@@ -55,6 +57,7 @@ final class TaskScope implements TaskContext {
         applicationId = topics.applicationId();
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress());
+        outputPartitionCounts = new OutputPartitionCounts(context);
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null
                 ? null
@@ -126,6 +129,14 @@ final class TaskScope implements TaskContext {
         return stores.openWindowStore(spec);
     }
 
+    OutputPartitionCounts getOutputPartitionCounts() {
+        return outputPartitionCounts;
+    }
+
+    Iterator<byte[]> iterateKeys(WindowedSetSpec<?, ?> set) {
+        return context.state().getWindowedSet(set.name()).iterateKeys();
+    }
+
     TaskTime getTime() {
         return time;
     }
@@ -189,6 +200,7 @@ final class TaskScope implements TaskContext {
             }
         }
         time.saveAttributes(attributes);
+        outputPartitionCounts.saveAttributes(attributes);
         // Keys that get state without the check would be missing from its evidence.
         attributes.remove(StatePartitionCheck.ATTRIBUTE_NAME);
         if (partitionCheck != null) {

@@ -25,6 +25,15 @@ public interface LogReader extends AutoCloseable {
     Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup);
 
     /**
+     * Like {@link #openCursor}, but the cursor throws {@link PositionLostException} instead of passing a record that
+     * compaction has removed, from {@code firstRequiredOffset} on.
+     */
+    default Cursor openGaplessCursor(
+            TopicPartition partition, InputPosition start, long firstRequiredOffset, Runnable wakeup) {
+        return openCursor(partition, start, wakeup);
+    }
+
+    /**
      * A hint that the records that arrive at the end of a partition are needed only in {@code delayMs}, and then at once.
      * It replaces an earlier hint.
      *

@@ -32,9 +32,17 @@ public interface Execution extends AutoCloseable {
     /** Returns whether {@code record} is no longer waiting to be processed. */
     boolean hasPassed(RecordId record);
 
-    /** Returns the input record that user code is working on, or null. Any thread may call it, and can get a stale answer. */
+    /** Returns the record or due entry that user code is working on, or null. Any thread may call it, and can get a stale answer. */
     @Nullable
     RecordId findCurrentRecord();
+
+    /**
+     * Abandons the call of user code in which {@code thread} hangs, if any, so that another thread may continue its loop. Thread-safe.
+     *
+     * @return what {@link #processInput} throws from now on, or null
+     */
+    @Nullable
+    ProcessingException abandonCall(Thread thread);
 
     /** Returns why an input delivers no records, or null. Its duration counts from the first call that found it. */
     @Nullable

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides which records an {@link Execution} leaves unprocessed. The defaults suit a run whose effects are discarded. */
 public interface FailurePolicy {
     FailurePolicy WITHOUT_RETRIES = new FailurePolicy() {};
+    String HOLD_REASON = "an earlier call timed out; run 'attest recover retry', 'skip' or 'dead-letter'";
 
     /** What became of a record that was not processed. */
     enum Outcome {
@@ -18,6 +19,11 @@ public interface FailurePolicy {
 
     /** Returns the record that must be removed without an attempt, or null. Its removal ends the slice. */
     default @Nullable Removal getRemoval() {
+        return null;
+    }
+
+    /** Returns the record that must fail with {@link #HOLD_REASON} without an attempt, or null. */
+    default @Nullable RecordId getHeldRecord() {
         return null;
     }
 

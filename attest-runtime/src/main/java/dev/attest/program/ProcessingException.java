@@ -31,6 +31,6 @@ public final class ProcessingException extends RuntimeException {
 
     /** Returns whether the store must be opened again, and nothing staged may be committed. */
     public boolean isStoreInterrupted() {
-        return getCause() instanceof InterruptedStoreException;
+        return getCause() instanceof InterruptedStoreException || getCause() instanceof CallTimeoutException;
     }
 }

@@ -1,10 +1,12 @@
 package dev.attest.program;
 
+import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,12 @@ public interface Program {
 
     /** Returns this program with {@code stores}, which differ from its own at most in their windows. */
     Program withStores(List<StoreDefinition> stores);
+
+    /** Returns this program without its dead-letter topic, unless that is among {@code names}. */
+    Program retainDeadLetterTopic(Set<String> names);
+
+    /** Returns {@link Partitioner#ANY} if the application does not check its partitioning. */
+    Partitioner getPartitioner();
 
     /** Starts one task on verified state. Calls no user code. */
     Execution startExecution(ExecutionContext context);

@@ -10,6 +10,9 @@ public interface Replica {
     /** Returns the store, opening it if necessary. */
     TaskStore open();
 
+    /** Returns whether a truncated changelog that still has this copy's last commit is repaired instead of halting the task. */
+    boolean mayRepairChangelog();
+
     /** Returns the last commit of an open, undamaged store, or null. */
     @Nullable
     CommitPoint getLastCommit();

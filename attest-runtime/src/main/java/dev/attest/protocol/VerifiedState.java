@@ -38,7 +38,7 @@ public final class VerifiedState {
         Changelog changelog = follower.getChangelog();
         CommitPoint last = store.getLastCommit();
         // An unfinished snapshot shows that the truncation was reported. This owner takes over the repair.
-        if (!follower.isInsideSnapshot()) {
+        if (!follower.isInsideSnapshot() && (last == null || !follower.getCopy().mayRepairChangelog())) {
             changelog.checkLogStart(logStart, last == null ? null : last.header());
         }
         if (last != null && !store.isComplete()) {

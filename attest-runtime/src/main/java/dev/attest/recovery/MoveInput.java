@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.log.InputGaps;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -43,13 +45,26 @@ public final class MoveInput {
                 }
             });
             if (last != null) {
-                commitProgress(log, partition, last, progress.withPositions(targets));
+                commitProgress(log, partition, last, acceptGaps(log, partition, progress.withPositions(targets)));
             }
         }
         if (!unknown.isEmpty()) {
             throw new IllegalStateException("Kafka cannot tell which records of " + String.join(", ", unknown)
                     + " were processed. Give the first unprocessed offset with --partition, --topic and --offset");
         }
+    }
+
+    /** If a gap has halted the task, permits those up to the input's end, so that the records between them get results. */
+    private static InputProgress acceptGaps(DamagedLog log, int partition, InputProgress progress) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        for (String topic : progress.positions().keySet()) {
+            TopicPartition input = new TopicPartition(topic, partition);
+            if (halt != null && halt.reason().contains(InputGaps.describeGap(input))) {
+                return InputGaps.acceptGaps(
+                        progress, topic, InputProbe.getOffsets(log, input).end());
+            }
+        }
+        return progress;
     }
 
     private static @Nullable InputPosition findTarget(
@@ -71,14 +86,16 @@ public final class MoveInput {
                 : InputProbe.findFirstUnread(log, input, position);
     }
 
-    /** Commits {@code progress} as the child of {@code last}, unless their positions are equal. */
+    /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. */
     static void commitProgress(DamagedLog log, int partition, CommitHeader last, InputProgress progress) {
-        if (progress.positions().equals(last.progress().positions())) {
+        boolean acceptsGaps = !progress.attributes().equals(last.progress().attributes());
+        if (!acceptsGaps && progress.positions().equals(last.progress().positions())) {
             return;
         }
         log.applyChange(
                 "move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to "
-                        + DamagedLog.formatPositions(progress),
+                        + DamagedLog.formatPositions(progress)
+                        + (acceptsGaps ? ", and skip the records that compaction has removed" : ""),
                 () -> {
                     try (OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +27,8 @@ import java.util.stream.Stream;
  * repin can be repeated.
  */
 public final class Repin {
+    static final String MIRRORED_REASON = "the changelog was recreated with copies of its records";
+
     private Repin() {}
 
     /** Returns how the log differs from its identity records. */
@@ -92,7 +93,10 @@ public final class Repin {
         for (int partition = 0; partition < taskCount; partition++) {
             invalidatePositions(log, partition, formerIds, isSameCluster);
         }
-        writeIdentity(log, "pin the current topics " + actual.topics().keySet(), UnaryOperator.identity());
+        writeIdentity(
+                log,
+                "pin the current topics " + actual.topics().keySet(),
+                pinned.isEmpty() ? streamCommittedStores(log) : streamPinnedStores(log));
     }
 
     /** Lets workers with a shorter window join. The next worker that starts pins its own window. */
@@ -101,16 +105,27 @@ public final class Repin {
         writeIdentity(
                 log,
                 "permit shorter windows, which expire entries for good",
-                store -> new StoreDefinition(store.name(), store.kind(), 0));
+                streamPinnedStores(log).map(store -> new StoreDefinition(store.name(), store.kind(), 0)));
+    }
+
+    private static Stream<StoreDefinition> streamPinnedStores(DamagedLog log) {
+        return log.getControl().getIdentities().stream().flatMap(identity -> identity.stores().values().stream());
+    }
+
+    /** Without these windows, the next worker could pin a shorter one. */
+    private static Stream<StoreDefinition> streamCommittedStores(DamagedLog log) {
+        return IntStream.range(0, log.getSource().getPartitionCount())
+                .boxed()
+                .flatMap(partition -> Stream.ofNullable(
+                        log.getSource().findLastCommit(partition, 0, ChangelogSource.UnreadableRecords.SKIP)))
+                .flatMap(last -> last.record().listStores().stream());
     }
 
     /** Replaces the identity records by one that has the current topics and each store's longest window. */
-    private static void writeIdentity(DamagedLog log, String description, UnaryOperator<StoreDefinition> changeStore) {
+    private static void writeIdentity(DamagedLog log, String description, Stream<StoreDefinition> definitions) {
         List<Identity> pinned = log.getControl().getIdentities();
         TreeMap<String, StoreDefinition> stores = new TreeMap<>();
-        pinned.stream()
-                .flatMap(identity -> identity.stores().values().stream())
-                .map(changeStore)
+        definitions
                 .sorted(Comparator.comparingLong(StoreDefinition::windowSeconds))
                 .forEach(store -> stores.put(store.name(), store));
         Identity actual = log.getActualIdentity();
@@ -160,7 +175,8 @@ public final class Repin {
                 log, last == null ? InputProgress.INITIAL : last.progress(), formerIds::get, isSameCluster);
         String reason = null;
         if (formerIds.containsKey(changelog) && !log.getTopicId(changelog).equals(formerIds.get(changelog))) {
-            reason = "the changelog was recreated. Reseed the task from a disk, then resume it";
+            reason = (last == null ? "the changelog was recreated" : MIRRORED_REASON)
+                    + ". Reseed the task from a disk, then resume it";
         } else if (progress.positions().values().stream().anyMatch(FormerPositions::isUndecided)) {
             reason = "an input position is of another or an unknown topic ID. Move the task's input, then resume it";
         } else if (progress.positions().values().stream().anyMatch(FormerPositions::isFormer)) {

@@ -1,8 +1,10 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.Evidence;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectory;
@@ -27,6 +29,39 @@ public final class Reseed {
     private static final int RECORD_BYTES = 4 << 20;
 
     private Reseed() {}
+
+    /**
+     * Halts each task without a commit of which the disk has a copy from another changelog, so that it can be reseeded. If the
+     * control topic was lost together with the changelog, nothing else shows that the application is not new.
+     *
+     * @param partitions the tasks to consider, or empty for all
+     */
+    public static void haltOrphanedTasks(DamagedLog log, List<Integer> partitions, Path path) {
+        Repin.requirePinned(log);
+        TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
+        for (int partition = 0; partition < log.getSource().getPartitionCount(); partition++) {
+            if ((!partitions.isEmpty() && !partitions.contains(partition))
+                    || log.getControl().getTask(partition).halt() != null
+                    || inspector
+                                    .verifyTask(log.getSource().getIdentity(partition))
+                                    .evidence()
+                                    .kind()
+                            != Evidence.Kind.FOREIGN) {
+                continue;
+            }
+            if (log.findLastCommit(partition) != null) {
+                log.printLine(
+                        "Task " + partition
+                                + ": skipped, because the disk is from another changelog, and the task has already run without it");
+                continue;
+            }
+            String reason = "a disk has the task's state from another changelog. Reseed the task, then resume it";
+            ControlRecord halt = new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, Map.of()));
+            log.applyChange(
+                    "halt task " + partition + ": " + reason,
+                    () -> log.readBack(log.getControlWriter().append(halt)));
+        }
+    }
 
     public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, boolean mayRepeatResults) {
         Repin.requirePinned(log);

@@ -21,6 +21,7 @@ public final class Resume {
         SortedMap<Integer, CommitHeader> lastCommits = new TreeMap<>();
         partitions.forEach(partition -> Optional.ofNullable(log.findFinalCommit(partition))
                 .ifPresent(last -> lastCommits.put(partition, last)));
+        lastCommits.keySet().forEach(partition -> requireOwnOffsets(log, partition));
         if (!mayRepeatResults) {
             requirePositions(log, partitions, lastCommits);
         }
@@ -40,6 +41,18 @@ public final class Resume {
                         "clear the halt of task " + partition,
                         () -> log.readBack(log.getControlWriter().appendTombstone(halt)));
             }
+        }
+    }
+
+    /** A mirrored commit names offsets of the former changelog, at which an owner would truncate this one. */
+    private static void requireOwnOffsets(DamagedLog log, int partition) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        // A reseed deletes the records before its own, of which its barrier is one.
+        if (halt != null
+                && halt.reason().startsWith(Repin.MIRRORED_REASON)
+                && log.getSource().getOffsets(partition).start() == 0) {
+            throw new IllegalStateException(
+                    "the commits of task " + partition + " can name offsets of the former changelog. Reseed it first");
         }
     }
 

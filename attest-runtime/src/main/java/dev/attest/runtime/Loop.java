@@ -35,6 +35,8 @@ public abstract class Loop implements Actor, Scheduling {
             if (!termination.isDone()) {
                 runStep();
             }
+        } catch (AbandonedCallError e) {
+            throw e;
         } catch (RuntimeException | Error e) {
             termination.completeExceptionally(e);
             throw e;

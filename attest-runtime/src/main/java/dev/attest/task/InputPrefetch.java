@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.log.Cursor;
+import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * position, so it reads what a new cursor would.
  */
 final class InputPrefetch implements LogReader {
-    private record Prefetch(InputPosition start, Cursor cursor) {}
+    private record Prefetch(InputPosition start, long firstRequiredOffset, Cursor cursor) {}
 
     private final int partition;
     private final List<String> inputs;
@@ -33,10 +34,16 @@ final class InputPrefetch implements LogReader {
         for (String input : inputs) {
             InputPosition start =
                     last == null ? null : last.header().progress().positions().get(input);
-            if (start != null) {
+            if (last != null && start != null) {
+                long firstRequiredOffset =
+                        InputGaps.getFirstRequiredOffset(last.header().progress(), input);
                 prefetches.put(
                         input,
-                        new Prefetch(start, openCursor(new TopicPartition(input, partition), start, host::wake)));
+                        new Prefetch(
+                                start,
+                                firstRequiredOffset,
+                                openGaplessCursor(
+                                        new TopicPartition(input, partition), start, firstRequiredOffset, host::wake)));
             }
         }
     }
@@ -44,14 +51,20 @@ final class InputPrefetch implements LogReader {
     /** A prefetched cursor wakes the host instead of calling {@code wakeup}. */
     @Override
     public Cursor openCursor(TopicPartition requested, InputPosition start, Runnable wakeup) {
+        return openGaplessCursor(requested, start, Long.MAX_VALUE, wakeup);
+    }
+
+    @Override
+    public Cursor openGaplessCursor(
+            TopicPartition requested, InputPosition start, long firstRequiredOffset, Runnable wakeup) {
         Prefetch prefetch = prefetches.remove(requested.topic());
         if (prefetch != null) {
-            if (prefetch.start().equals(start)) {
+            if (prefetch.start().equals(start) && prefetch.firstRequiredOffset() == firstRequiredOffset) {
                 return prefetch.cursor();
             }
             prefetch.cursor().close();
         }
-        return host.getInputReader().openCursor(requested, start, wakeup);
+        return host.getInputReader().openGaplessCursor(requested, start, firstRequiredOffset, wakeup);
     }
 
     /** Closes the cursors that nobody has taken. */

@@ -8,6 +8,7 @@ import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.UnsupportedFormatException;
@@ -33,6 +34,11 @@ final class LocalCopy implements Replica {
     private long diskBytes;
     private long checkpointProgress;
     private long nextMaintenanceMs = Long.MIN_VALUE;
+
+    /** The last commit when the copy first caught up. A later one shows that the task has run since. */
+    private long firstCurrentSequence = Long.MAX_VALUE;
+
+    private boolean hasRun;
 
     LocalCopy(int partition, TaskContext context) {
         this.partition = partition;
@@ -116,8 +122,21 @@ final class LocalCopy implements Replica {
         return rebuildReason;
     }
 
+    private long getLastSequence() {
+        CommitPoint last = getLastCommit();
+        return last == null ? 0 : last.header().sequence();
+    }
+
+    /** A truncation that a starting worker finds is left to the operator, since it can be part of a restore or a reset. */
+    @Override
+    public boolean mayRepairChangelog() {
+        return (hasRun || getLastSequence() > firstCurrentSequence)
+                && context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2);
+    }
+
     /** Notes that the copy has caught up, and saves what a rebuild has read. */
     void finishRebuild() {
+        firstCurrentSequence = Math.min(firstCurrentSequence, getLastSequence());
         if (rebuildReason != null && getLastCommit() != null) {
             open().requestCheckpoint();
         }
@@ -143,6 +162,7 @@ final class LocalCopy implements Replica {
 
     /** Deletes the log records that are due. Only a running task calls it. */
     void truncateLog() {
+        hasRun = true;
         CommitPoint last = getLastCommit();
         if (last == null) {
             return;

@@ -73,7 +73,8 @@ final class ControlLoop extends Loop {
         WorkerId worker = new WorkerId(environment.directory().getDirectoryId(), RandomIds.createId(random));
         OwnershipContext ownership = new OwnershipContext(
                 worker, control, new ControlWriter(log, controlPartition, control::getFeatureLevel), new Fencer(log));
-        Definition definition = Definition.create(program.getTopics(), program.getStores());
+        Definition definition =
+                Definition.create(program.getTopics(), program.getStores()).withPartitioner(program.getPartitioner());
         Member member = new Member(
                 worker, settings.workerName(), settings.maxFeatureLevel().getNumber(), definition);
         Supplier<UUID> nonces = () -> RandomIds.createId(random);
@@ -137,11 +138,11 @@ final class ControlLoop extends Loop {
                 context.monitor().getFault(),
                 context.clock().getMonotonicMs()
                         - taskLoops.stream().mapToLong(Loop::getNowMs).reduce(getNowMs(), Math::min),
-                createReport(),
+                createReport(isLeaving),
                 current == null ? -1 : current.getUnprotectedTaskCount());
     }
 
-    private WorkerReport createReport() {
+    private WorkerReport createReport(boolean refusesTasks) {
         long nowMs = context.clock().getMonotonicMs();
         long stalledSinceMs = nowMs - computeFailedCheckStallMs(nowMs);
         List<CopyReport> copies = new ArrayList<>();
@@ -155,8 +156,7 @@ final class ControlLoop extends Loop {
         for (TaskLoop loop : taskLoops) {
             stalledSinceMs = Math.min(stalledSinceMs, loop.getStalledSinceMs());
         }
-        return new WorkerReport(
-                nowMs - stalledSinceMs, isLeaving || context.monitor().isAwaitingAgreement(), copies);
+        return new WorkerReport(nowMs - stalledSinceMs, refusesTasks, copies);
     }
 
     /**
@@ -228,7 +228,7 @@ final class ControlLoop extends Loop {
                 context.program().getTopics(),
                 taskCount,
                 context.log(),
-                this::createReport,
+                () -> createReport(isLeaving || monitor.isAwaitingAgreement()),
                 monitor::getDescription,
                 context.clock(),
                 random,

@@ -10,6 +10,7 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputProgress;
 import dev.attest.store.RebuildStart;
+import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
@@ -17,6 +18,11 @@ import org.junit.jupiter.api.Test;
 
 class ChainCheckTest {
     private record HeaderOnly(CommitHeader header) implements CommitRecord {
+        @Override
+        public List<StoreDefinition> listStores() {
+            return List.of();
+        }
+
         @Override
         public CommitHeader getHeader() {
             return header;

@@ -6,6 +6,9 @@ import java.util.List;
 public interface CommitRecord {
     CommitHeader getHeader();
 
+    /** Returns the stores that have a section in this record. */
+    List<StoreDefinition> listStores();
+
     /** Returns whether this is a record of a {@link Snapshot}, and not its last one. */
     default boolean isInsideSnapshot() {
         return false;

@@ -1,5 +1,7 @@
 package dev.attest.store;
 
+import java.util.Iterator;
+
 /** A windowed set seen through the write buffer. Arrays passed in must not be modified afterwards. */
 public interface WindowedSetBuffer extends WindowedSetReader {
     /**
@@ -13,4 +15,10 @@ public interface WindowedSetBuffer extends WindowedSetReader {
      * before or after the stream time.
      */
     void add(byte[] key, byte[] member, long stampSeconds);
+
+    /**
+     * Returns at least the keys of the entries that are committed now, in any order and with repetitions. Keys of expired
+     * entries are optional. Commits and maintenance may take place between calls of {@code next}.
+     */
+    Iterator<byte[]> iterateKeys();
 }

@@ -19,6 +19,7 @@ import dev.attest.testkit.simulation.SimulatedFileSystem;
 import dev.attest.testkit.simulation.SimulatedLog;
 import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerEnvironment;
+import dev.attest.worker.WorkerStatus;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -108,6 +109,10 @@ final class DriverWorker {
         return worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == phase)
                 .count();
+    }
+
+    WorkerStatus getStatus() {
+        return worker.getStatus();
     }
 
     SimulatedLog getLog() {

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.config.ConfigurationException;
 import dev.attest.testkit.simulation.Scheduler;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -52,13 +54,29 @@ class DeploymentTest {
     @ParameterizedTest
     @ValueSource(strings = {"store", "input", "output", "dead letters"})
     void canaryWithAnAdditionChangesNothingAndRollsBack(String addition) {
-        Application canary = switch (addition) {
+        checkCanary(defineAddition(addition));
+    }
+
+    private static Application definePartitioner(Partitioner partitioner) {
+        return Application.builder()
+                .addStore(STORE)
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .addInput(INPUT, task -> record -> task.getOutput(OUTPUT).emit(record.getKey(), partitioner.toString()))
+                .checkPartitioning(partitioner, STORE, key -> key.getBytes(StandardCharsets.UTF_8))
+                .build();
+    }
+
+    private static Application defineAddition(String addition) {
+        return switch (addition) {
             case "store" -> WITH_STORE;
             case "input" ->
                 defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)).build();
             case "output" -> defineForwarding().addOutput(ADDED).build();
             default -> defineForwarding().setDeadLetterTopic("added").build();
         };
+    }
+
+    private void checkCanary(Application canary) {
         deployment.sendToAll("added", "not input", START_MS);
         deployment.deploy(FORWARDING, 0, 1);
         deployment.deploy(canary, 1);
@@ -69,6 +87,52 @@ class DeploymentTest {
         deployment.killWorker(0);
         processValue("c");
         assertResults("a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"output", "dead letters"})
+    void workerWithAnAddedTopicRunsTasksAtOnce(String addition) {
+        deployment.deploy(FORWARDING, 0, 1);
+        deployment.deploy(defineAddition(addition), 1);
+        deployment.sendToAll("added", "not input", START_MS);
+        processValue("a");
+        assertThat(deployment.countRunningTasks(1)).isEqualTo(TASK_COUNT / 2);
+        assertThat(deployment.getWorker(1).isSettled(TASK_COUNT / 2)).isTrue();
+        assertResults("a");
+    }
+
+    @Test
+    void halfOfTheWorkersRunTasksWhileAStoreIsAdded() {
+        deployment.deploy(FORWARDING, 0, 1, 2, 3);
+        for (int workerIndex = 0; workerIndex < 4; workerIndex++) {
+            deployment.deploy(WITH_STORE, workerIndex);
+            processValue(Integer.toString(workerIndex));
+            assertThat(IntStream.range(0, 4).filter(index -> deployment.countRunningTasks(index) > 0))
+                    .hasSizeGreaterThan(1);
+            assertThat(deployment.getWorker(workerIndex).getStatus().report().isLeaving())
+                    .isFalse();
+        }
+        assertResults("0", "1", "2 after null", "3 after 2");
+    }
+
+    @Test
+    void majorityOfWorkersWithoutAStoreDoesNotEmptyIt() {
+        deployment.deploy(FORWARDING, 0);
+        deployment.deploy(WITH_STORE, 0);
+        processValue("a");
+        deployment.deploy(FORWARDING, 1, 2, 3);
+        processValue("b");
+        assertResults("a after null", "b after a");
+    }
+
+    @Test
+    void partitionerOfACanaryDecidesNothingUntilItIsAgreed() {
+        deployment.deploy(definePartitioner(Partitioner.MURMUR2), 0, 1);
+        deployment.deploy(definePartitioner(Partitioner.ANY), 1);
+        processValue("a");
+        deployment.deploy(definePartitioner(Partitioner.ANY), 0);
+        processValue("b");
+        assertResults("murmur2", "any");
     }
 
     @Test

@@ -106,9 +106,11 @@ public final class RecoverCommand implements Callable<Integer> {
                 case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), mayRepeatResults);
                 case "set-aside" ->
                     SetAside.moveCopies(log, partitions, getApplicationDirectory(log), mayRepeatResults);
-                case "reseed" ->
+                case "reseed" -> {
+                    Reseed.haltOrphanedTasks(log, partitions, getApplicationDirectory(log));
                     Reseed.writeCopies(
                             log, log.selectHalted(partitions), getApplicationDirectory(log), mayRepeatResults);
+                }
                 case "move-input" ->
                     MoveInput.movePositions(
                             log,

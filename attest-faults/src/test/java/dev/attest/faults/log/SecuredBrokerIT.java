@@ -28,6 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -41,6 +44,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A worker on a SASL_SSL listener, with the ACLs that {@code docs/configuration.md} lists. The test's own clients use a
@@ -49,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SecuredBrokerIT {
     private static final String PASSWORD = "test-password-" + UUID.randomUUID();
     private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+    private static final String SCRAM_MODULE = "org.apache.kafka.common.security.scram.ScramLoginModule required ";
 
     private static Path directory;
     private static LocalCluster cluster;
@@ -90,7 +96,8 @@ class SecuredBrokerIT {
                         .withProperty("controller.quorum.voters", "0@" + controllerAddress)
                         .withProperty("ssl.keystore.location", keyStore)
                         .withProperty("ssl.keystore.password", PASSWORD)
-                        .withProperty("sasl.enabled.mechanisms", "PLAIN")
+                        .withProperty("sasl.enabled.mechanisms", "PLAIN,SCRAM-SHA-256")
+                        .withProperty("listener.name.sasl_ssl.scram-sha-256.sasl.jaas.config", SCRAM_MODULE + ";")
                         .withProperty("connections.max.reauth.ms", "2000")
                         .withProperty(
                                 "listener.name.sasl_ssl.plain.sasl.jaas.config",
@@ -155,21 +162,34 @@ class SecuredBrokerIT {
     }
 
     /** The second worker gets tasks only if the first one reads the control and heartbeat topics again. */
-    @Test
-    void workerRecoversByItselfAfterLosingAccessToEveryTopic() throws Exception {
-        try (PaymentsJob job = new PaymentsJob(cluster, directory, "denied", 4, Duration.ofDays(7), Workload.DEFAULT)) {
-            createAcls(readDocumentedAcls("denied", job.getInputTopic(), job.getOutputTopic()));
-            List<String> command = new ArrayList<>(createCommand(job, clientSettings));
-            command.set(command.size() - 1, "--state-directory=" + directory.resolve("denied"));
-            try (ChildProcess worker = cluster.startProcess("denied", command, Map.of())) {
+    @ParameterizedTest
+    @ValueSource(strings = {"denied", "unauthenticated"})
+    void workerRecoversByItselfAfterLosingAccessToEveryTopic(String fault) throws Exception {
+        setScramPassword(PASSWORD);
+        Map<String, Object> settings = new HashMap<>(clientSettings);
+        settings.put("sasl.mechanism", "SCRAM-SHA-256");
+        settings.put("sasl.jaas.config", createLogin(PASSWORD).replace(LOGIN_MODULE, SCRAM_MODULE));
+
+        try (PaymentsJob job = new PaymentsJob(cluster, directory, fault, 4, Duration.ofDays(7), Workload.DEFAULT)) {
+            createAcls(readDocumentedAcls(fault, job.getInputTopic(), job.getOutputTopic()));
+            List<String> command = new ArrayList<>(createCommand(job, settings));
+            command.set(command.size() - 1, "--state-directory=" + directory.resolve(fault));
+            try (ChildProcess worker = cluster.startProcess(fault, command, Map.of())) {
                 job.sendEvents(2_000);
                 job.checkResults();
                 AclBinding denial = new AclBinding(
                         new ResourcePattern(ResourceType.TOPIC, "denied-", PatternType.PREFIXED),
                         new AccessControlEntry("User:worker", "*", AclOperation.ALL, AclPermissionType.DENY));
-                createAcls(List.of(denial));
+                if (fault.equals("denied")) {
+                    createAcls(List.of(denial));
+                } else {
+                    setScramPassword("changed-" + PASSWORD);
+                    await().atMost(Duration.ofMinutes(1))
+                            .until(() -> worker.readLog().contains("uthentication"));
+                }
                 job.sendEvents(2_000);
                 Thread.sleep(4_000);
+                setScramPassword(PASSWORD);
                 getResult(cluster.getAdmin()
                         .deleteAcls(List.of(denial.toFilter()))
                         .all());
@@ -297,6 +317,13 @@ class SecuredBrokerIT {
                 "--input=" + job.getInputTopic(),
                 "--output=" + job.getOutputTopic(),
                 "--state-directory=" + job.getStateDirectory(0));
+    }
+
+    private static void setScramPassword(String password) {
+        var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
+        getResult(cluster.getAdmin()
+                .alterUserScramCredentials(List.of(new UserScramCredentialUpsertion("worker", credential, password)))
+                .all());
     }
 
     private static String createLogin(String password) {

@@ -3,6 +3,7 @@ package dev.attest.faults.log;
 import static dev.attest.faults.log.LogFixture.createRecord;
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.ChildProcess;
@@ -77,6 +78,20 @@ class SharedBrokerIT {
             assertThat(worker.readLog().lines().filter(line -> line.contains("its tasks are verified again")))
                     .hasSizeLessThanOrEqualTo(2)
                     .allMatch(line -> line.contains("throttled by a Kafka quota"));
+        }
+    }
+
+    @Test
+    void workerNamesAQuotaAsTheCauseOfAStall(@TempDir Path directory) {
+        try (PaymentsJob job =
+                new PaymentsJob(cluster, directory, "throttled", 4, Duration.ofDays(7), Workload.DEFAULT)) {
+            job.sendEvents(120_000);
+            setProducerByteRate(20_000.0);
+            ChildProcess worker = job.startWorker();
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(
+                            () -> assertThat(worker.readLog()).containsPattern("has not advanced for .*THROTTLED"));
+            setProducerByteRate(null);
         }
     }
 

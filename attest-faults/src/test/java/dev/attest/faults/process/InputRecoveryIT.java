@@ -13,12 +13,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.awaitility.Awaitility;
@@ -64,6 +70,62 @@ class InputRecoveryIT {
 
             waitForResults(cluster, job, LongStream.concat(LongStream.range(0, 1_000), LongStream.range(500, 800)));
         }
+    }
+
+    @Test
+    void haltsOnInputThatWasCompactedDuringADowntimeAndThenProcessesTheRest() {
+        try (LocalCluster cluster = LocalCluster.start(
+                        directory.resolve("only"),
+                        1,
+                        BrokerOptions.createForTests()
+                                .withProperty("log.cleaner.backoff.ms", "100")
+                                .withProperty("log.cleaner.min.cleanable.ratio", "0.01"));
+                PaymentsJob job = createJob(cluster)) {
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(100);
+            job.checkResults();
+            worker.stop();
+            job.sendEvents(5_000);
+            setInputConfig(cluster, job, "segment.ms", "1");
+            setInputConfig(cluster, job, "cleanup.policy", "compact");
+            Supplier<List<Long>> unreadOffsets = () -> new Transactions(cluster, APPLICATION_ID)
+                    .readTopic(job.getInputTopic(), IsolationLevel.READ_COMMITTED).stream()
+                            .map(ConsumerRecord::offset)
+                            .filter(offset -> offset >= 100)
+                            .toList();
+            try (var producer = new KafkaProducer<>(
+                    Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
+                    new ByteArraySerializer(),
+                    new ByteArraySerializer())) {
+                Awaitility.await().atMost(TIMEOUT).until(() -> {
+                    long lastOffset = producer.send(new ProducerRecord<>(job.getInputTopic(), new byte[1], new byte[1]))
+                            .get()
+                            .offset();
+                    return unreadOffsets.get().size() < lastOffset - 200;
+                });
+            }
+            setInputConfig(cluster, job, "cleanup.policy", "delete");
+            worker.start();
+            Awaitility.await()
+                    .atMost(TIMEOUT)
+                    .until(() -> job.runCommand("recover").output().contains("Compaction has removed"));
+            job.runCommand("recover", "move-input").requireExitCode(0);
+            job.runCommand("recover", "resume").requireExitCode(0);
+            waitForResults(
+                    cluster,
+                    job,
+                    LongStream.concat(
+                            LongStream.range(0, 100),
+                            unreadOffsets.get().stream().mapToLong(Long::longValue)));
+        }
+    }
+
+    private static void setInputConfig(LocalCluster cluster, PaymentsJob job, String key, String value) {
+        ClusterAdmin.getResult(cluster.getAdmin()
+                .incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, job.getInputTopic()),
+                        List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
+                .all());
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.awaitility.Awaitility;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the log itself is damaged, workers halt, keep their files and name the cause, and the runbook's steps work. */
 class LogDamageIT {
@@ -109,12 +112,22 @@ class LogDamageIT {
     void repinsARecreatedControlTopic() {
         try (PaymentsJob job = createJob("unpinned")) {
             ChildProcess worker = runAndStop(job);
-            deleteTopic("unpinned-control");
-            waitForHalt(job, worker.start(), "has no identity record");
-            worker.stop();
-            assertThat(job.runCommand("recover", "repin").requireExitCode(0)).contains("fence");
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .createPartitions(Map.of(job.getOutputTopic(), NewPartitions.increaseTo(3)))
+                    .all());
+            loseControlTopicAndRepin(job, "unpinned", worker);
             resumeAndCheck(job, worker);
+            assertThat(new Transactions(cluster, "unpinned")
+                            .readTopic(job.getOutputTopic(), IsolationLevel.READ_COMMITTED))
+                    .allMatch(result -> result.partition() < PARTITION_COUNT);
         }
+    }
+
+    private static void loseControlTopicAndRepin(PaymentsJob job, String applicationId, ChildProcess worker) {
+        deleteTopic(applicationId + "-control");
+        waitForHalt(job, worker.start(), "has no identity record");
+        worker.stop();
+        assertThat(job.runCommand("recover", "repin").requireExitCode(0)).contains("fence");
     }
 
     @Test
@@ -155,17 +168,22 @@ class LogDamageIT {
         }
     }
 
-    @Test
-    void refusesAShorterWindowUntilItIsUnpinned() {
-        try (PaymentsJob job = createJob("shorter")) {
-            runAndStop(job);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAShorterWindowUntilItIsUnpinned(boolean isControlTopicLost) {
+        String applicationId = "shorter-" + isControlTopicLost;
+        try (PaymentsJob job = createJob(applicationId)) {
+            ChildProcess first = runAndStop(job);
+            if (isControlTopicLost) {
+                loseControlTopicAndRepin(job, applicationId, first);
+            }
             ChildProcess worker = cluster.startProcess(
-                    "shorter-window",
+                    applicationId + "-window",
                     List.of(
                             Installation.getLauncher().toString(),
                             "payments",
                             "--bootstrap-server=" + cluster.getBootstrapServers(),
-                            "--application-id=shorter",
+                            "--application-id=" + applicationId,
                             "--input=" + job.getInputTopic(),
                             "--output=" + job.getOutputTopic(),
                             "--window=1d",

@@ -12,7 +12,6 @@ import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The whole changelog of a task is deleted, and its state needs many transactions. */
@@ -35,11 +34,24 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
         recorder.addInvariant(new HaltsOnlyOnDamage());
     }
 
-    @BeforeEach
-    void truncateChangelog() {
+    @Test
+    void standbyRepairsATruncationThatTheOwnerHasNotNoticed() {
+        runUntilIdle();
+        logStart = history.getLastCommit(0).offset();
+        environment.getPartition(environment.getTopics().getChangelog(), 0).deleteBefore(logStart);
+        assertThat(getRebuildOffset()).isLessThan(logStart);
+        findOwner().replaceDisk(StateDisk.createEmpty(1));
+        checkRebuild();
+    }
+
+    private void runUntilIdle() {
         startWorkers(2, 1, 1, 60_000);
         producer.stop();
         runFor(60_000);
+    }
+
+    private void startSnapshot() {
+        runUntilIdle();
         SimulatedPartition changelog =
                 environment.getPartition(environment.getTopics().getChangelog(), 0);
         logStart = changelog.getOffsets().end();
@@ -53,21 +65,25 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
         assertThat(getRebuildOffset()).isLessThan(logStart);
     }
 
-    @Test
-    void standbyKeepsItsFilesAndTakesOverAnInterruptedSnapshot() {
-        Machine owner = fleet.listEnabled().stream()
+    private Machine findOwner() {
+        return fleet.listEnabled().stream()
                 .filter(machine -> machine.getProcess().getStatus().report().copies().stream()
                         .anyMatch(copy -> copy.phase() == PhaseName.RUNNING))
                 .findFirst()
                 .orElseThrow();
+    }
 
-        owner.replaceDisk(StateDisk.createEmpty(1));
+    @Test
+    void standbyKeepsItsFilesAndTakesOverAnInterruptedSnapshot() {
+        startSnapshot();
+        findOwner().replaceDisk(StateDisk.createEmpty(1));
 
         checkRebuild();
     }
 
     @Test
     void snapshotThatIsTruncatedInTurnIsWrittenAgain() {
+        startSnapshot();
         logStart = commits.get(3).commit().offset();
 
         environment.getPartition(environment.getTopics().getChangelog(), 0).deleteBefore(logStart);

@@ -3,10 +3,13 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.Identities;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.Topics;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +49,10 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         input = environment.listExternalInputs().get(0);
         runFor(10_000);
         producer.stop();
+        stopWorker();
+    }
+
+    private void stopWorker() {
         runFor(5_000);
         machine.setEnabled(false);
         machine.getProcess().requestStop();
@@ -102,6 +110,67 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         runFor(60_000);
 
         assertThat(output.readCommitted(outputEnd).size()).isEqualTo(formerEnd + 1);
+    }
+
+    @Test
+    void reseedRestoresATaskWhoseChangelogAndControlTopicWereBothLost() {
+        environment.cluster().createTopic(environment.getTopics().getChangelog(), 1, 1 << 20);
+        environment.cluster().createTopic(environment.getTopics().getControl().topic(), 1, 1 << 20);
+        machine.setEnabled(true);
+        stopWorker();
+        runAction(machine.getDisk(), log -> {
+            Reseed.haltOrphanedTasks(log, List.of(), StateDisk.DIRECTORY);
+            Reseed.writeCopies(log, log.selectHalted(List.of()), StateDisk.DIRECTORY, false);
+        });
+        runAction(machine.getDisk(), log -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false));
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void mirroredChangelogIsResumedOnlyAfterAReseed() {
+        String changelog = environment.getTopics().getChangelog();
+        var records = environment.getPartition(changelog, 0).readCommitted(0);
+        environment.cluster().createTopic(changelog, 1, 1 << 20);
+        records.forEach(record ->
+                environment.cluster().append(new ProducerRecord<>(changelog, 0, record.key(), record.value())));
+        runAction(machine.getDisk(), Repin::replaceIdentity);
+        assertThatThrownBy(() -> runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, true)))
+                .hasMessageContaining("Reseed it first");
+        runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void workerHaltsOnAPositionOfAnotherTopicIdEvenIfTheIdentityMatches() {
+        long formerEnd = environment.getPartition(input, 0).getOffsets().end();
+        environment.cluster().createTopic(input, 1, 1 << 20);
+        LongStream.rangeClosed(0, formerEnd).forEach(index -> producer.appendToAll());
+        Topics topics = environment.getTopics();
+        ControlWriter writer = new ControlWriter(environment.cluster().connect(), topics.getControl());
+        environment.cluster().getPartition(topics.getControl()).readCommitted(0).stream()
+                .filter(record -> record.value() != null)
+                .map(record -> ControlCodec.decodeValue(record.value()))
+                .filter(ControlRecord.Identity.class::isInstance)
+                .map(writer::appendTombstone)
+                .forEach(append -> scheduler.runUntil(append::isDone, 1_000));
+        var append = writer.append(
+                Identities.createIdentity(topics, environment.cluster().describeTopics(topics.listAll()), List.of()));
+        scheduler.runUntil(append::isDone, 1_000);
+        assertThat(countResultsOfOneMoreInput()).isZero();
+        assertThat(fleet.listCopies(0).get(0).verdict().reason()).contains("the committed position belongs to ID");
+    }
+
+    private int countResultsOfOneMoreInput() {
+        SimulatedPartition output =
+                environment.getPartition(environment.getTopics().outputs().get(0), 0);
+        long outputEnd = output.getOffsets().end();
+        producer.appendToAll();
+        machine.setEnabled(true);
+        runFor(60_000);
+        return output.readCommitted(outputEnd).size();
     }
 
     private static void reseedTask(DamagedLog log) {

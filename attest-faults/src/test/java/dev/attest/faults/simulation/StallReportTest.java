@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
+import dev.attest.testkit.simulation.Route;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -80,6 +82,43 @@ class StallReportTest extends LoadedFleetTestBase {
 
         assertThat(listCauses(0)).containsExactly(Stall.Cause.PROCESSOR_HANGING);
         assertThat(fleet.listCopies(0)).allMatch(copy -> copy.inputLag() > 0);
+    }
+
+    @Test
+    void unansweredWriteOfResultsIsAPendingCommit() {
+        startWorkers(1, 0);
+        environment.getPartition(environment.getTopics().outputs().get(0), 0).beginOutage();
+        producer.appendToAll();
+        runFor(2_500);
+        assertThat(listCauses(0)).containsExactly(Stall.Cause.COMMIT_PENDING);
+    }
+
+    @Test
+    void storeWhoseFlushesHangReportsItsDisk() {
+        startWorkers(1, 0);
+        fleet.listProcesses().get(0).getThreads().get(0).pause();
+        for (int index = 0; index < 3_000; index++) {
+            producer.appendToAll();
+            runFor(1);
+        }
+        runFor(5_000);
+        assertThat(listCauses(0)).containsExactly(Stall.Cause.DISK);
+    }
+
+    @Test
+    void cutDuringARebuildIsReportedAsAnUnreachableChangelog() {
+        startWorkers(1, 0);
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        assertThat(scheduler.runUntil(() -> !fleet.listProcesses().isEmpty(), 60_000))
+                .isTrue();
+        var connection = fleet.listProcesses().get(0).getConnection();
+        var fetch = new Route(
+                Route.Kind.FETCH, new TopicPartition(environment.getTopics().getChangelog(), 0));
+        connection.setRoutesDown(fetch::equals);
+        assertThat(scheduler.runUntil(() -> listCauses(0).contains(Stall.Cause.RESTORING), 60_000))
+                .isTrue();
+        runFor(4_000);
+        assertThat(listCauses(0)).containsExactly(Stall.Cause.CHANGELOG_UNREACHABLE);
     }
 
     @Test

@@ -39,6 +39,12 @@ final class KafkaLogReader implements LogReader, Client {
     }
 
     @Override
+    public Cursor openGaplessCursor(
+            TopicPartition partition, InputPosition start, long firstRequiredOffset, Runnable wakeup) {
+        return queues.openCursor(partition, start, firstRequiredOffset, wakeup);
+    }
+
+    @Override
     public CompletableFuture<?> deferFetches(long delayMs) {
         Fetcher fetcher = activeFetcher;
         return fetcher == null ? CompletableFuture.completedFuture(null) : fetcher.deferFetches(delayMs);

@@ -189,6 +189,11 @@ public final class EncodedCommitRecord implements CommitRecord {
         return sections;
     }
 
+    @Override
+    public List<StoreDefinition> listStores() {
+        return sections.stream().map(TableSection::definition).toList();
+    }
+
     public int getByteCount() {
         return end - start;
     }

@@ -76,10 +76,14 @@ final class RunWriter {
         if (code != KeyDictionary.ABSENT) {
             return code;
         }
-        if (keys.getKeyCount() + 1 >= 1 << format.keyBits() || keys.getKeyBytes() >= MAX_DICTIONARY_BYTES) {
+        if (isDictionaryFull(keys, format.keyBits())) {
             return setInlineKey(array, offset, length);
         }
         return keys.addKey(keyHash, array, offset, length);
+    }
+
+    static boolean isDictionaryFull(KeyDictionary keys, int keyBits) {
+        return keys.getKeyCount() + 1 >= 1 << keyBits || keys.getKeyBytes() >= MAX_DICTIONARY_BYTES;
     }
 
     private int setInlineKey(byte[] array, int offset, int length) {

@@ -3,6 +3,7 @@ package dev.attest.store.set;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.table.TableCommit;
+import java.util.Iterator;
 import java.util.OptionalLong;
 
 /** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
@@ -87,6 +88,11 @@ final class SetBuffer implements WindowedSetBuffer {
             loadUnannouncedPair(key, member);
             memtable.addPair(unannounced, 0, stampSeconds);
         }
+    }
+
+    @Override
+    public Iterator<byte[]> iterateKeys() {
+        return table.iterateKeys();
     }
 
     void setExpiryTimeMs(long timeMs) {

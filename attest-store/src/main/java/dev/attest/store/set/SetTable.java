@@ -15,9 +15,9 @@ import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
 import dev.attest.store.table.TableSummary;
 import dev.attest.store.table.WindowedSetTable;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One windowed set of a task: the runs, the memtables above them, and the buffer above those. */
@@ -255,6 +255,16 @@ final class SetTable implements WindowedSetTable {
         };
     }
 
+    Iterator<byte[]> iterateKeys() {
+        return new KeyIterator(listLogs(), runs, hasher);
+    }
+
+    private List<EntryLog> listLogs() {
+        return frozenMemtable == null
+                ? List.of(memtable.getLog())
+                : List.of(frozenMemtable.getLog(), memtable.getLog());
+    }
+
     /** Sets the stamps of the pairs from index {@code from} up to {@code to} to their newest ones below the memtable. */
     void findFrozenStamps(PairBatch pairs, int from, int to) {
         pairs.resetStamps(from, to);
@@ -339,10 +349,7 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public SectionCursor openExport(int targetBytes, @Nullable FormatVersion version) {
-        List<EntryLog> logs = Stream.of(frozenMemtable, memtable)
-                .filter(Objects::nonNull)
-                .map(table -> Objects.requireNonNull(table).getLog())
-                .toList();
+        List<EntryLog> logs = listLogs();
         Tally held = logs.stream().map(EntryLog::getTally).reduce(RunSet.sumTallies(runs.getRuns()), Tally::plus);
         SetState exported = version == null || version == FormatVersion.V1
                 ? state

@@ -1,6 +1,9 @@
 package dev.attest.log.kafka.fetch;
 
 import dev.attest.store.InputPosition;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,13 +16,16 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.AbstractLegacyRecordBatch;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * The {@code read_committed} rule. A broker returns all batches below the last stable offset, and names each aborted
@@ -29,6 +35,8 @@ import org.apache.kafka.common.utils.Utils;
 final class BatchFilter {
     /** The size of the pieces in which a cursor's queue releases memory. */
     private static final int TARGET_BYTES = 128 << 10;
+
+    private static final int MAX_LEGACY_CONTENT_BYTES = 16 << 20;
 
     private final PriorityQueue<AbortedTransaction> laterAborts =
             new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
@@ -156,10 +164,42 @@ final class BatchFilter {
         return records.hasNext() && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
     }
 
+    /** Kafka's classes decompress a whole legacy batch at once. */
+    private static boolean isTooLarge(RecordBatch legacy) {
+        ByteBuffer payload = ((AbstractLegacyRecordBatch) legacy).value();
+        try (InputStream content = Compression.of(legacy.compressionType())
+                .build()
+                .wrapForInput(payload, legacy.magic(), BufferSupplier.NO_CACHING)) {
+            return content.readNBytes(MAX_LEGACY_CONTENT_BYTES + 1).length > MAX_LEGACY_CONTENT_BYTES;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static byte[] convertLegacyBatch(RecordBatch batch) {
+        if (batch.isCompressed() && isTooLarge(batch)) {
+            // A header that counts a record and has none becomes a placeholder.
+            ByteBuffer header = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+            DefaultRecordBatch.writeEmptyHeader(
+                    header,
+                    RecordBatch.MAGIC_VALUE_V2,
+                    RecordBatch.NO_PRODUCER_ID,
+                    RecordBatch.NO_PRODUCER_EPOCH,
+                    RecordBatch.NO_SEQUENCE,
+                    batch.lastOffset(),
+                    batch.lastOffset(),
+                    RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                    TimestampType.CREATE_TIME,
+                    RecordBatch.NO_TIMESTAMP,
+                    /* isTransactional= */ false,
+                    /* isControlRecord= */ false);
+            return Utils.toArray(
+                    header.putInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET, 1).clear());
+        }
+
         try (MemoryRecordsBuilder builder = MemoryRecords.builder(
                 ByteBuffer.allocate(batch.sizeInBytes()),
-                Compression.NONE,
+                batch.isCompressed() ? Compression.lz4().build() : Compression.NONE,
                 TimestampType.CREATE_TIME,
                 batch.baseOffset())) {
             for (Record record : batch) {

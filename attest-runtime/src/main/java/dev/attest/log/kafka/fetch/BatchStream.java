@@ -1,5 +1,8 @@
 package dev.attest.log.kafka.fetch;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdIOException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.attest.log.kafka.protocol.NativeCodecs;
 import io.airlift.compress.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
@@ -27,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class BatchStream extends InputStream {
     private static final int SKIP_BUFFER_BYTES = 32 << 10;
 
+    /** The native window of zstd grows with the content, up to 128 MiB. Only levels 20 to 22 declare more than 8 MiB. */
+    private static final int MAX_LARGE_WINDOW_CONTENT_BYTES = 32 << 20;
+
+    private static final int MAX_WINDOW_LOG = 23;
+
     private final CompressionType codec;
     private final byte[] array;
     private final int payloadStart;
@@ -35,6 +43,7 @@ final class BatchStream extends InputStream {
     private @Nullable InputStream decompressor;
     private @Nullable SoftReference<InputStream> suspendedDecompressor;
     private long decompressedBytes;
+    private boolean isWindowLimited;
     /** Bytes that were given back. They end at {@link #nextPosition}. */
     private ByteBuffer unreadBytes = ByteBuffer.allocate(0);
 
@@ -146,15 +155,35 @@ final class BatchStream extends InputStream {
 
     private int decompress(byte[] target, int start, int length) throws IOException {
         try {
+            if (codec == CompressionType.ZSTD
+                    && decompressedBytes > MAX_LARGE_WINDOW_CONTENT_BYTES
+                    && !isWindowLimited
+                    && NativeCodecs.isAvailable(codec)) {
+                reopenWithLimitedWindow();
+            }
             decompressor = decompressor != null ? decompressor : openDecompressor();
             int byteCount = decompressor.read(target, start, length);
             decompressedBytes += Math.max(0, byteCount);
             return byteCount;
+        } catch (ZstdIOException e) {
+            if (isWindowLimited && e.getErrorCode() == Zstd.errFrameParameterWindowTooLarge()) {
+                throw new InvalidRecordException("a zstd batch with a window above " + (1 << MAX_WINDOW_LOG)
+                        + " bytes has more than " + MAX_LARGE_WINDOW_CONTENT_BYTES + " bytes of content");
+            }
+            throw e;
         } catch (InvalidRecordException e) {
             throw e;
         } catch (RuntimeException e) {
             throw new IOException("cannot decompress a " + codec + " batch: " + e, e);
         }
+    }
+
+    private void reopenWithLimitedWindow() throws IOException {
+        Utils.closeQuietly(decompressor, "record batch");
+        isWindowLimited = true;
+        decompressor = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(array, payloadStart, payloadBytes))
+                .setLongMax(MAX_WINDOW_LOG);
+        decompressor.skipNBytes(decompressedBytes);
     }
 
     private InputStream openDecompressor() {

@@ -74,8 +74,15 @@ public final class FetchQueues {
         this.wakeFetcher = wakeFetcher;
     }
 
-    public synchronized Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
+    public Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
+        return openCursor(partition, start, Long.MAX_VALUE, wakeup);
+    }
+
+    /** See {@link dev.attest.log.LogReader#openGaplessCursor}. */
+    public synchronized Cursor openCursor(
+            TopicPartition partition, InputPosition start, long firstRequiredOffset, Runnable wakeup) {
         QueueCursor cursor = new QueueCursor(partition, start, wakeup);
+        cursor.state.firstRequiredOffset = firstRequiredOffset;
         if (cursors.putIfAbsent(partition, cursor) != null) {
             throw new IllegalStateException(partition + " already has an open cursor");
         }

@@ -23,6 +23,9 @@ final class PartitionState {
      */
     record MissingEpoch(InputPosition position, int precedingEpoch, boolean isCompacted) {}
 
+    /** From this offset on, a missing record fails the cursor. */
+    long firstRequiredOffset;
+
     boolean isInFlight;
     /** Orders the cursors by their last response with batches. */
     long serviceNumber;

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.fetch;
 
+import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.PositionLostException.Divergence;
@@ -183,8 +184,19 @@ final class ResponseHandler {
         List<CommittedBatches> pieces = new ArrayList<>();
         RuntimeException corruption = null;
         try {
+            MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+            int gapIndex =
+                    GapSearch.findGap(records.buffer(), Math.max(position.offset(), cursor.state.firstRequiredOffset));
+            if (gapIndex == 0) {
+                handleLostPosition(
+                        demand,
+                        InputGaps.describeGap(cursor.partition)
+                                + "at or after it. Run 'attest recover move-input' to accept their loss",
+                        null);
+                return;
+            }
             filter.filterBatches(
-                    (MemoryRecords) FetchResponse.recordsOrFail(data),
+                    gapIndex < 0 ? records : records.slice(0, gapIndex),
                     Objects.requireNonNullElse(data.abortedTransactions(), List.of()),
                     position.offset(),
                     pieces::add);

@@ -65,6 +65,38 @@ class RecordDecoderTest {
     }
 
     @Test
+    void zstdBatchWithALargeWindowHasLimitedContent() throws IOException {
+        var large = new SimpleRecord(new byte[12 << 20]);
+        assertThat(decodeAll(
+                        MemoryRecords.withRecords(Compression.zstd().level(20).build(), large, large, large, SMALL), 0))
+                .hasSize(4)
+                .startsWith("0: 12582912 bytes", "1: 12582912 bytes", "2: 12582912 bytes")
+                .last()
+                .asString()
+                .contains("offsets 3 to 3", "window above");
+    }
+
+    @Test
+    void oversizedLegacyBatchIsAPlaceholder() throws IOException {
+        List<CommittedBatches> pieces = new ArrayList<>();
+        new BatchFilter()
+                .filterBatches(
+                        MemoryRecords.withRecords(
+                                (byte) 1, Compression.gzip().build(), new SimpleRecord(new byte[MAX_RECORD_BYTES])),
+                        List.of(),
+                        0,
+                        pieces::add);
+        assertThat(pieces.get(0).bytes()).hasSizeLessThan(100);
+        assertThat(decodeAll(
+                        MemoryRecords.readableRecords(
+                                ByteBuffer.wrap(pieces.get(0).bytes())),
+                        0))
+                .singleElement()
+                .asString()
+                .contains("malformed");
+    }
+
+    @Test
     void snappyBlockCannotDeclareMoreThanItCanHold() throws IOException {
         MemoryRecords batch = encode(CompressionType.SNAPPY, SMALL, SMALL);
         int frameAndLengthBytes = 20;

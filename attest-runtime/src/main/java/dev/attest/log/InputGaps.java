@@ -1,0 +1,28 @@
+package dev.attest.log;
+
+import dev.attest.store.InputProgress;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/** Records that compaction has removed from an input that is no table. They halt the task until an operator accepts the loss. */
+public final class InputGaps {
+    private static final String ATTRIBUTE_PREFIX = "gaps-before:";
+
+    private InputGaps() {}
+
+    /** Returns the start of the reason with which a gap in {@code input} halts its task. */
+    public static String describeGap(TopicPartition input) {
+        return "Compaction has removed unread records of " + input + " ";
+    }
+
+    public static long getFirstRequiredOffset(InputProgress progress, String topic) {
+        return Long.parseLong(progress.attributes().getOrDefault(ATTRIBUTE_PREFIX + topic, "0"));
+    }
+
+    public static InputProgress acceptGaps(InputProgress progress, String topic, long endOffset) {
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.put(ATTRIBUTE_PREFIX + topic, Long.toString(endOffset));
+        return progress.withAttributes(attributes);
+    }
+}
