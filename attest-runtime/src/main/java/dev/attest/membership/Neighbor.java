@@ -76,6 +76,7 @@ final class Neighbor implements AutoCloseable {
         }
         if (state == PeerWatch.State.ENDED && endpoints.isEndObservable(id)) {
             reconciler.append(record.withStatus(Endpoint.Status.ENDED));
+            context.ownership().startFences(id, context.taskCount());
         } else if (state == PeerWatch.State.CONNECTED && record.timeoutMs() > 0) {
             reportSilence(record, observedMs, isIsolated);
         }
