@@ -2,7 +2,7 @@ package dev.attest.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.commit.Committer;
+import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Participant;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
@@ -150,7 +150,7 @@ abstract class LocalCopyTestBase {
         public void wake() {}
 
         @Override
-        public Committer getCommitter() {
+        public CommitCycle getCommitCycle() {
             throw new UnsupportedOperationException();
         }
 

@@ -6,5 +6,7 @@ import java.util.UUID;
 public interface CommitListener {
     default void onCommit(long latencyMs, int taskCount, int outputCount) {}
 
+    default void onCommitPhase(CommitPhase phase, long durationMs) {}
+
     default void onSessionEnd(UUID sessionId, String reason) {}
 }

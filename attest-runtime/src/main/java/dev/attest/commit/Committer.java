@@ -1,261 +1,224 @@
 package dev.attest.commit;
 
-import dev.attest.log.Log;
-import dev.attest.runtime.Backoff;
-import dev.attest.runtime.RandomIds;
+import dev.attest.log.TransactionWriter;
+import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one thread supplied with a session, and commits its tasks' staged work, one transaction at a time. */
-public final class Committer implements AutoCloseable {
+/**
+ * Holds one thread's staged work and its transactions in flight. It owns two rules: a task is in one transaction at a
+ * time, and a failed transaction ends the session. So no commit record commits unless its parent did. The {@link
+ * CommitCycle} decides when a transaction starts.
+ */
+final class Committer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
 
-    /** When Kafka is slow, input that arrives during the wait for it still joins the commit, for at most this time. */
-    static final long MAX_WRITER_WAIT_MS = 500;
+    private record Attempt(
+            Transaction transaction,
+            boolean isSpare,
+            long stagedBytes,
+            long renewalCount,
+            long writerWaitMs,
+            long sealMs) {}
 
-    private final Log log;
-    private final WorkerSettings settings;
+    private final SessionManager sessions;
+    private final long progressTimeoutMs;
     private final Scheduling scheduling;
-    private final InputDeferral deferral;
-    private final ExpectedTasks expectedTasks;
-    private final RandomGenerator random;
+    private final Clock clock;
     private final CommitListener listener;
-    private final Backoff sessionBackoff = new Backoff(50, 1_000);
-    private final Set<Participant> staged = new LinkedHashSet<>();
+    private final CommitTrace trace;
     private final TransactionSizeLimit sizeLimit;
-    private @Nullable Session session;
-    private @Nullable Transaction transaction;
-    private @Nullable CompletableFuture<?> preparation;
-    private long nextSessionMs = Long.MIN_VALUE;
-    private long nextCommitMs = Long.MIN_VALUE;
-    private long stagedBytes;
-    private long stalledSinceMs = Long.MAX_VALUE;
-    private long lastFailureMs;
-    private long acknowledgedBatchCount;
-    private boolean isRetry;
-    private long transactionBytes;
-    private long throttledMsAtStart;
-    private long throttledMs;
+    private final CommitHealth health = new CommitHealth();
+    private final Map<Participant, Long> stagedBytesByTask = new LinkedHashMap<>();
+    private final List<Attempt> attempts = new ArrayList<>();
 
-    /** Why the last session ended, until a transaction commits. */
-    private @Nullable String lastEndReason;
+    /** Includes the spare producer's transaction, so that it needs no memory of its own. */
+    private long bufferedBytes;
 
-    public Committer(
-            Log log,
+    private long lastLatencyMs;
+    private long spareAvailableMs = Long.MIN_VALUE;
+
+    Committer(
+            SessionManager sessions,
             WorkerSettings settings,
             Scheduling scheduling,
-            InputDeferral deferral,
-            RandomGenerator random,
-            CommitListener listener) {
-        this.deferral = deferral;
-        this.log = log;
-        this.settings = settings;
+            Clock clock,
+            CommitListener listener,
+            CommitTrace trace) {
+        this.sessions = sessions;
         this.scheduling = scheduling;
-        this.random = random;
+        this.clock = clock;
         this.listener = listener;
+        this.trace = trace;
+        progressTimeoutMs = settings.progressTimeoutMs();
         sizeLimit = new TransactionSizeLimit(settings.writeBufferBytes());
-        expectedTasks = new ExpectedTasks(scheduling);
     }
 
-    /** Returns the current session if a claim may name it, or null. */
-    public @Nullable Session getReadySession() {
-        return session != null && session.isReady() ? session : null;
+    void enlist(Participant task, long addedBytes) {
+        stagedBytesByTask.merge(task, addedBytes, Long::sum);
+        bufferedBytes += addedBytes;
     }
 
-    /** Enlists a task of the current session in the next transaction. */
-    public void enlist(Participant participant, long addedBytes) {
-        staged.add(participant);
-        stagedBytes += addedBytes;
+    Collection<Participant> getStagedTasks() {
+        return stagedBytesByTask.keySet();
     }
 
-    /** Lets the next transaction wait briefly for a task whose acquisition has begun. */
-    public void expectTask(int partition) {
-        expectedTasks.add(partition);
-    }
-
-    /** Ends the wait for a task that has processed the input which arrived before its acquisition. */
-    public void markCaughtUp(int partition) {
-        expectedTasks.remove(partition);
-    }
-
-    /** Starts the next transaction without waiting for the commit interval. */
-    public void requestCommit() {
-        nextCommitMs = Long.MIN_VALUE;
-        deferral.suspend();
-    }
-
-    /** Fetches the input that waits for the next commit, and returns whether the tasks have processed it. */
-    public boolean pollDeferredInput() {
-        deferral.suspend();
-        return deferral.pollInput();
-    }
-
-    /** Returns whether tasks must stop staging until the next transaction has started. */
-    public boolean isFull() {
-        return stagedBytes >= sizeLimit.getLimitBytes();
-    }
-
-    /** Returns the start of the oldest commit attempt since the last success or progress, or {@link Long#MAX_VALUE}. */
-    public long getStalledSinceMs() {
-        return stalledSinceMs;
-    }
-
-    /** Returns why the thread's work is not committed yet, or null if it has a session and no commit is pending. */
-    public @Nullable Stall getStall(long nowMs) {
-        if (stalledSinceMs == Long.MAX_VALUE && getReadySession() != null) {
-            return null;
+    /** Returns those of {@code tasks}, which are staged, that have no transaction in flight. */
+    List<Participant> selectSealable(Collection<Participant> tasks) {
+        List<Participant> sealable = new ArrayList<>(tasks);
+        for (Attempt attempt : attempts) {
+            sealable.removeIf(attempt.transaction()::contains);
         }
-        String detail = Objects.requireNonNullElse(
-                session == null ? null : session.getWaitReason(), "waiting for the next commit");
-        return new Stall(
-                session != null && session.isThrottled() ? Stall.Cause.THROTTLED : Stall.Cause.COMMIT_PENDING,
-                lastEndReason == null ? detail : detail + "; the previous session ended: " + lastEndReason,
-                nowMs - Math.min(nowMs, stalledSinceMs));
+        return sealable;
     }
 
-    /** Returns the total delay that Kafka's quotas have demanded for finished transactions. */
-    public long getThrottledMs() {
-        return throttledMs;
+    boolean isFull() {
+        return bufferedBytes >= sizeLimit.getLimitBytes();
     }
 
-    /** Ends the stall of a thread that has lost all its tasks, and so has no commit that could end it. */
-    public void clearStall() {
-        isRetry = false;
-        stalledSinceMs = Long.MAX_VALUE;
+    /** Returns whether a transaction is in flight on one of the producers that are used in turn. */
+    boolean hasRegularTransaction() {
+        return attempts.size() > 1 || (attempts.size() == 1 && !attempts.get(0).isSpare());
     }
 
-    /** Finishes or starts a transaction, or replaces the session. Returns whether tasks need another step. */
-    public boolean poll() {
-        if (session == null) {
-            if (scheduling.hasReached(nextSessionMs)) {
-                session = new Session(RandomIds.createId(random), log, scheduling);
-            }
-            return false;
+    /** Returns whether the coordinator should have completed the spare producer's last transaction by now. */
+    boolean pollSpareWriter() {
+        return spareAvailableMs != Long.MAX_VALUE && scheduling.hasReached(spareAvailableMs);
+    }
+
+    long getLastLatencyMs() {
+        return lastLatencyMs;
+    }
+
+    /** Seals {@code tasks}, a result of {@link #selectSealable}, and returns whether a transaction has started. */
+    boolean startTransaction(List<Participant> tasks, Session session, boolean isSpare, long writerWaitMs) {
+        long stagedBytes = 0;
+        for (Participant task : tasks) {
+            stagedBytes += Objects.requireNonNull(stagedBytesByTask.remove(task));
         }
-        boolean hasFinished = !session.hasEnded() && finishTransaction(session);
-        String endReason = session.pollEndReason();
-        if (endReason != null) {
-            discardSession(session, endReason);
-            return true;
-        }
-        return startTransaction(session) || hasFinished;
-    }
-
-    private boolean finishTransaction(Session current) {
+        Producers producers = session.getProducers();
+        TransactionWriter writer =
+                isSpare ? Objects.requireNonNull(producers.getSpareWriter()) : producers.getNextWriter();
+        long startMs = clock.getMonotonicMs();
+        Transaction transaction = Transaction.start(tasks, writer, scheduling);
         if (transaction == null) {
+            bufferedBytes -= stagedBytes;
             return false;
         }
-        recordProgress(current);
-        if (!transaction.isDone()) {
-
-            return false;
-        }
-        expectedTasks.recordCommitLatency(transaction.getElapsedMs(scheduling.getNowMs()));
-        String failure = transaction.finish(listener, scheduling.getNowMs());
-        transaction = null;
-        isRetry = failure != null;
-        long throttleMs = current.getThrottledMs() - throttledMsAtStart;
-        throttledMs += throttleMs;
-        sizeLimit.recordTransaction(transactionBytes, throttleMs, failure == null);
-        if (failure == null) {
-            lastEndReason = null;
-            stalledSinceMs = Long.MAX_VALUE;
+        attempts.add(new Attempt(
+                transaction,
+                isSpare,
+                stagedBytes,
+                session.getRotation().getRenewalCount(),
+                writerWaitMs,
+                clock.getMonotonicMs() - startMs));
+        if (isSpare) {
+            spareAvailableMs = Long.MAX_VALUE;
         } else {
-            current.end("a transaction failed: " + failure);
+            bufferedBytes -= stagedBytes;
+            producers.advanceTurn();
         }
         return true;
     }
 
-    /**
-     * A large transaction can outlast the progress timeout, and the next owner would only repeat it. The batches of a retry
-     * do not count: a worker whose transactions keep failing must lose its tasks.
-     */
-    private void recordProgress(Session current) {
-        long count = current.getAcknowledgedBatchCount();
-        if (count != acknowledgedBatchCount && !isRetry) {
-            stalledSinceMs = scheduling.getNowMs();
+    /** Finishes transactions, and starts, rotates or discards the session. Returns whether tasks need another step. */
+    boolean poll() {
+        boolean needsStep = false;
+        Session session = sessions.getSession();
+        if (session != null) {
+            for (int index = attempts.size() - 1; index >= 0 && !session.hasEnded(); index--) {
+                needsStep |= finishAttempt(attempts.get(index), session);
+            }
+            String endReason = session.pollEndReason();
+            if (endReason != null) {
+                discardSession(session, endReason);
+                return true;
+            }
+            if (stagedBytesByTask.isEmpty() && attempts.isEmpty()) {
+                health.forgetFailuresBefore(scheduling.getNowMs() - progressTimeoutMs / 2);
+            }
         }
-        acknowledgedBatchCount = count;
+        sessions.advance(attempts.isEmpty());
+        return needsStep;
     }
 
-    private boolean startTransaction(Session current) {
-        if (transaction != null) {
-            return false;
-        }
-        if (deferral.isWaitingForWriter() && (!current.isReady() || isFull() || isWriterReady(current))) {
-            deferral.fetchNow();
-        }
+    private boolean finishAttempt(Attempt attempt, Session session) {
+        Transaction transaction = attempt.transaction();
         long nowMs = scheduling.getNowMs();
-        if (staged.isEmpty()) {
-            // A failed attempt can have committed, which leaves nothing to retry.
-            if (nowMs - lastFailureMs > settings.progressTimeoutMs() / 2) {
-                stalledSinceMs = Long.MAX_VALUE;
-            }
+        // A large transaction can outlast the progress timeout, and the next owner would only repeat it. But a worker
+        // whose transactions keep failing must lose its tasks.
+        if (!health.isRetry()) {
+            transaction.updateProgress(nowMs);
+        }
+        if (!transaction.isDone()) {
             return false;
         }
-        boolean wasFull = isFull();
-        if (!wasFull && !isCommitDue(current)) {
-            return false;
+        TransactionWriter writer = transaction.getWriter();
+        String failure = transaction.finish(listener, nowMs);
+        health.recordOutcome(failure == null);
+        lastLatencyMs = transaction.getElapsedMs(nowMs);
+        sizeLimit.recordTransaction(attempt.stagedBytes(), transaction.getThrottledMs(), failure == null);
+        if (failure != null) {
+            session.end("a transaction failed: " + failure);
+            return true;
         }
-        preparation = null;
-        expectedTasks.clear();
-        nextCommitMs = deferral.scheduleNextCommit();
-        transactionBytes = stagedBytes;
-        throttledMsAtStart = current.getThrottledMs();
-        transaction = Transaction.start(staged, current, scheduling);
-        staged.clear();
-        stagedBytes = 0;
-        if (transaction != null) {
-
-            stalledSinceMs = Math.min(stalledSinceMs, nowMs);
+        attempts.remove(attempt);
+        if (attempt.isSpare()) {
+            bufferedBytes -= attempt.stagedBytes();
+            spareAvailableMs = nowMs + lastLatencyMs;
         }
-        // A task that waits for its seal suspends the deferral.
-        return wasFull || transaction == null || !deferral.isDeferred();
-    }
-
-    private boolean isCommitDue(Session current) {
-        return isWriterReady(current) && deferral.pollInput() && expectedTasks.pollArrival();
-    }
-
-    private boolean isWriterReady(Session current) {
-        if (!scheduling.hasReached(nextCommitMs)) {
-            return false;
-        }
-        if (preparation == null) {
-            preparation = current.prepareCommit();
-            if (!preparation.isDone()) {
-                var unused = scheduling.watch(preparation);
-            }
-        }
-        return preparation.isDone() || scheduling.hasReached(nextCommitMs + MAX_WRITER_WAIT_MS);
+        session.getRotation().recordCommit(attempt.renewalCount());
+        sessions.recordCommit(writer);
+        trace.recordCommit(writer, attempt.writerWaitMs(), attempt.sealMs());
+        return true;
     }
 
     private void discardSession(Session ended, String reason) {
         LOGGER.warn("Session {} ended; its tasks are verified again: {}", ended.getId(), reason);
         listener.onSessionEnd(ended.getId(), reason);
-        lastEndReason = reason;
-        session = null;
-        transaction = null;
-        preparation = null;
-        staged.clear();
-        stagedBytes = 0;
-        lastFailureMs = scheduling.getNowMs();
-        nextSessionMs = lastFailureMs + sessionBackoff.recordFailure(lastFailureMs);
+        health.recordSessionEnd(reason, getStalledSinceMs(), scheduling.getNowMs());
+        sessions.discardSession();
+        attempts.clear();
+        stagedBytesByTask.clear();
+        bufferedBytes = 0;
+        spareAvailableMs = Long.MIN_VALUE;
     }
 
-    @Override
-    public void close() {
-        if (session != null) {
-            session.end("the worker stopped");
+    long getStalledSinceMs() {
+        long sinceMs = health.getFailingSinceMs();
+        for (int index = 0; index < attempts.size(); index++) {
+            sinceMs = Math.min(sinceMs, attempts.get(index).transaction().getLastProgressMs());
         }
+        return sinceMs;
+    }
+
+    @Nullable
+    Stall getStall(long nowMs) {
+        Session session = sessions.getReadySession();
+        long sinceMs = getStalledSinceMs();
+        if (session != null && sinceMs == Long.MAX_VALUE) {
+            return null;
+        }
+        TransactionWriter writer = null;
+        if (session != null) {
+            writer = attempts.isEmpty()
+                    ? session.getProducers().getNextWriter()
+                    : attempts.get(0).transaction().getWriter();
+        }
+        return health.describeStall(writer, nowMs - Math.min(nowMs, sinceMs));
+    }
+
+    void clearStall() {
+        health.clearStall();
     }
 }

@@ -1,54 +1,89 @@
 package dev.attest.commit;
 
 import dev.attest.log.PackedRecords;
+import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction in flight. Its records become {@link CommittedRecord}s only after Kafka has confirmed it. */
 final class Transaction {
-    private record Member(Participant participant, CommitRecord record, int firstPartIndex) {}
+    private record Member(CommitRecord record, int firstPartIndex) {}
 
-    private final List<Member> members;
+    private final Map<Participant, Member> members;
+    private final TransactionWriter writer;
     private final CompletableFuture<long[]> result;
     private final int outputCount;
     private final long startMs;
+    private final long throttledMsAtStart;
+    private long acknowledgedBatchCount;
+    private long lastProgressMs;
 
-    private Transaction(List<Member> members, CompletableFuture<long[]> result, int outputCount, long startMs) {
+    private Transaction(
+            Map<Participant, Member> members,
+            PackedRecords outputs,
+            List<ProducerRecord<byte[], byte[]>> parts,
+            TransactionWriter writer,
+            Scheduling scheduling) {
         this.members = members;
-        this.result = result;
-        this.outputCount = outputCount;
-        this.startMs = startMs;
+        this.writer = writer;
+        outputCount = outputs.size();
+        startMs = scheduling.getNowMs();
+        lastProgressMs = startMs;
+        throttledMsAtStart = writer.getThrottledMs();
+        acknowledgedBatchCount = writer.getAcknowledgedBatchCount();
+        result = scheduling.watch(writer.commit(outputs, parts));
     }
 
     /** Seals {@code participants} and starts their commit. Returns null if none of them has a share. */
-    static @Nullable Transaction start(Collection<Participant> participants, Session session, Scheduling scheduling) {
-        List<Member> members = new ArrayList<>();
+    static @Nullable Transaction start(
+            Collection<Participant> participants, TransactionWriter writer, Scheduling scheduling) {
+        Map<Participant, Member> members = new LinkedHashMap<>();
         List<Collection<ProducerRecord<byte[], byte[]>>> outputs = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
-        int outputCount = 0;
         for (Participant participant : participants) {
             Participant.Share share = participant.seal();
             if (share != null) {
-                members.add(new Member(participant, share.record(), parts.size()));
+                members.put(participant, new Member(share.record(), parts.size()));
                 outputs.add(share.outputs());
-                outputCount += share.outputs().size();
                 parts.addAll(share.parts());
             }
         }
         return members.isEmpty()
                 ? null
-                : new Transaction(
-                        members,
-                        scheduling.watch(session.commit(PackedRecords.concatenate(outputs), parts)),
-                        outputCount,
-                        scheduling.getNowMs());
+                : new Transaction(members, PackedRecords.concatenate(outputs), parts, writer, scheduling);
+    }
+
+    boolean contains(Participant participant) {
+        return members.containsKey(participant);
+    }
+
+    TransactionWriter getWriter() {
+        return writer;
+    }
+
+    /** Counts a newly acknowledged batch as progress. */
+    void updateProgress(long nowMs) {
+        long count = writer.getAcknowledgedBatchCount();
+        lastProgressMs = count == acknowledgedBatchCount ? lastProgressMs : nowMs;
+        acknowledgedBatchCount = count;
+    }
+
+    long getLastProgressMs() {
+        return lastProgressMs;
+    }
+
+    /** Returns the delay that Kafka's quotas have demanded since the start. */
+    long getThrottledMs() {
+        return writer.getThrottledMs() - throttledMsAtStart;
     }
 
     long getElapsedMs(long nowMs) {
@@ -65,10 +100,8 @@ final class Transaction {
         String failure = Scheduling.describeFailure(result);
         if (failure == null) {
             long[] offsets = result.join();
-            for (Member member : members) {
-                member.participant()
-                        .onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()]));
-            }
+            members.forEach((participant, member) ->
+                    participant.onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()])));
             listener.onCommit(getElapsedMs(nowMs), members.size(), outputCount);
         }
         return failure;

@@ -26,8 +26,15 @@ public interface Log extends AutoCloseable {
     /** Opens a {@code read_committed} reader with its own connections. */
     LogReader openReader(LogReader.Purpose purpose);
 
-    /** Initializes the session's transactional ID, which was never used before, exactly once. */
-    CompletableFuture<TransactionWriter> openWriter(UUID sessionId);
+    /** Initializes the transactional ID of one producer, which was never used before, exactly once. */
+    CompletableFuture<TransactionWriter> openWriter(UUID producerId);
+
+    /** Opens a writer for each of {@linkplain SessionIds#listProducerIds the session's producers}, in parallel. */
+    default List<CompletableFuture<TransactionWriter>> openWriters(UUID sessionId) {
+        return SessionIds.listProducerIds(sessionId).stream()
+                .map(this::openWriter)
+                .toList();
+    }
 
     /** Returns a function for a warm-up, which encodes records as a writer does and sends nothing. Not thread-safe. */
     default Consumer<PackedRecords> createDiscardingEncoder() {
@@ -35,7 +42,7 @@ public interface Log extends AutoCloseable {
     }
 
     /**
-     * Completes once the session can never commit again and its open transaction, if any, is decided. The markers can
+     * Completes once no producer of the session can commit again and its open transactions are decided. The markers can
      * reach the partitions later: only a reader past a barrier has seen the outcome.
      */
     CompletableFuture<Void> fence(UUID sessionId);

@@ -48,15 +48,17 @@ public record Topics(
         return new TopicPartition(applicationId + "-heartbeat", 0);
     }
 
-    public String getTransactionalId(UUID sessionId) {
-        return applicationId + "-" + sessionId;
+    public String getTransactionalId(UUID producerId) {
+        return applicationId + "-" + producerId;
     }
 
     /** Returns the session of {@code transactionalId}, if it belongs to this application. */
     public Optional<UUID> findSessionId(String transactionalId) {
         Matcher matcher = Pattern.compile(Pattern.quote(applicationId) + "-([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})")
                 .matcher(transactionalId);
-        return matcher.matches() ? Optional.of(UUID.fromString(matcher.group(1))) : Optional.empty();
+        return matcher.matches()
+                ? Optional.of(SessionIds.getSessionId(UUID.fromString(matcher.group(1))))
+                : Optional.empty();
     }
 
     /** Returns every topic name once, in a stable order. */

@@ -5,8 +5,19 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The transactional producer of one session. */
+/** One transactional producer of a session. */
 public interface TransactionWriter extends AutoCloseable {
+    /** A session uses up to this many of its writers in turn. */
+    int MAX_TURN_COUNT = 2;
+
+    /** The steps of one {@link #commit}. {@code waitMs} is for the writer's previous transaction and for quotas. */
+    record Timings(long waitMs, long encodeMs, long addPartitionsMs, long produceMs, long endTransactionMs) {
+        public static final Timings ZERO = new Timings(0, 0, 0, 0, 0);
+    }
+
+    /** A hint that a commit to the partitions with the number {@code partition} will follow. */
+    default void openConnections(int partition) {}
+
     /**
      * Completes, in any way, when a commit would no longer wait for its predecessor's markers.
      * Optional: a caller that waits for it can put newer records into the transaction.
@@ -21,6 +32,21 @@ public interface TransactionWriter extends AutoCloseable {
      */
     CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords);
+
+    /** Returns whether the session should replace this writer, whose commits fail once its producer epochs run out. */
+    default boolean isNearLastEpoch() {
+        return false;
+    }
+
+    /** Describes the last successful commit. */
+    default Timings getLastTimings() {
+        return Timings.ZERO;
+    }
+
+    /** Gives the time from the last successful commit until its records are visible. It polls the brokers. */
+    default CompletableFuture<Long> measureMarkerDelayMs() {
+        return CompletableFuture.completedFuture(0L);
+    }
 
     /** Grows while a commit that needs many requests makes progress. Thread-safe. */
     default long getAcknowledgedBatchCount() {
@@ -37,7 +63,7 @@ public interface TransactionWriter extends AutoCloseable {
         return false;
     }
 
-    /** Returns the total delay that the brokers' quotas have demanded. Thread-safe. */
+    /** Returns the total delay that the brokers' quotas have demanded of the session's writers. Thread-safe. */
     default long getThrottledMs() {
         return 0;
     }

@@ -1,5 +1,6 @@
 package dev.attest.metrics;
 
+import dev.attest.commit.CommitPhase;
 import dev.attest.program.FailurePolicy;
 import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +45,7 @@ public final class WorkerMetrics implements WorkerListener {
 
     private final MeterRegistry registry;
     private final Timer commitLatency;
+    private final Map<CommitPhase, Timer> phaseTimers = new EnumMap<>(CommitPhase.class);
     private final Counter outputCount;
     private final Counter sessionEndCount;
     private final Counter wipeCount;
@@ -60,6 +63,9 @@ public final class WorkerMetrics implements WorkerListener {
                 .publishPercentileHistogram()
                 .maximumExpectedValue(Duration.ofSeconds(10))
                 .register(registry);
+        for (CommitPhase phase : CommitPhase.values()) {
+            phaseTimers.put(phase, registry.timer("attest.commit.phase", "phase", phase.name()));
+        }
         outputCount = registry.counter("attest.outputs.committed");
         sessionEndCount = registry.counter("attest.sessions.ended");
         wipeCount = registry.counter("attest.wipes");
@@ -140,6 +146,11 @@ public final class WorkerMetrics implements WorkerListener {
     public void onCommit(long latencyMs, int taskCount, int committedOutputCount) {
         commitLatency.record(latencyMs, TimeUnit.MILLISECONDS);
         outputCount.increment(committedOutputCount);
+    }
+
+    @Override
+    public void onCommitPhase(CommitPhase phase, long durationMs) {
+        Objects.requireNonNull(phaseTimers.get(phase)).record(durationMs, TimeUnit.MILLISECONDS);
     }
 
     @Override

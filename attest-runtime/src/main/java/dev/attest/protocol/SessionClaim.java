@@ -31,6 +31,7 @@ public final class SessionClaim {
     private final OwnershipContext context;
     private final Scheduling scheduling;
     private final CompletableFuture<Long> append;
+    private final RenewableClaim renewable;
     private final AcquisitionTrace trace;
 
     /** The earlier claims whose tombstones have not been read, by nonce. */
@@ -53,6 +54,7 @@ public final class SessionClaim {
         claim = new Claim(placement.value().partition(), nonce, session.getId(), context.worker(), placement.offset());
         long knownPosition = context.control().getPosition();
         append = scheduling.watch(context.writer().append(claim));
+        renewable = new RenewableClaim(claim, append, session, context, scheduling);
         trace = new AcquisitionTrace(claim.partition(), scheduling);
         startRemovals(context.control().getTask(claim.partition()), knownPosition);
     }
@@ -83,7 +85,7 @@ public final class SessionClaim {
         return session;
     }
 
-    /** Returns the claim's offset. Requires an exclusive claim. */
+    /** Returns the offset of the claim's first record, also after a renewal. Requires an exclusive claim. */
     public long getClaimOffset() {
         return append.join();
     }
@@ -100,6 +102,7 @@ public final class SessionClaim {
         if (!checkClaim(task)) {
             return Status.FAILED;
         }
+        renewable.advanceRenewal(task);
         if (!isReadBack) {
             if (!startRemovals(task, getClaimOffset())) {
                 return Status.FAILED;
@@ -141,7 +144,7 @@ public final class SessionClaim {
     @SuppressWarnings("ReferenceEquality") // The view returns the same instance until the task changes.
     private boolean checkClaim(TaskControl task) {
         if (task != checkedControl
-                && task.claims().stream().noneMatch(other -> other.value().equals(claim))) {
+                && task.claims().stream().noneMatch(other -> other.value().equals(renewable.getClaim()))) {
             session.end("another session has taken over task " + claim.partition());
         }
         checkedControl = task;
@@ -154,13 +157,14 @@ public final class SessionClaim {
      */
     public boolean release() {
         if (release == null) {
-            if (!append.isDone()) {
+            if (!renewable.stopRenewals()) {
                 return false;
             }
             release = session.hasEnded()
-                    ? ClaimRemoval.startWithFence(claim, context, scheduling)
-                    : ClaimRemoval.startWithoutFence(claim, context, scheduling);
+                    ? ClaimRemoval.startWithFence(renewable.getClaim(), context, scheduling)
+                    : ClaimRemoval.startWithoutFence(renewable.getClaim(), context, scheduling);
         }
-        return release.pollTombstone();
+        boolean isReleased = release.pollTombstone();
+        return renewable.pollRemovals() && isReleased;
     }
 }

@@ -151,18 +151,15 @@ final class ActiveTask implements Participant {
             if (!isEnlisted && !isInFlight) {
                 claim.getTrace().logSteps();
             }
-            host.getCommitter().markCaughtUp(changelog.partition());
-            if (isEnlisted) {
-                host.getCommitter().requestCommit();
-            }
+            host.getCommitCycle().markCaughtUp(changelog.partition(), this);
         }
         return true;
     }
 
     private void enlistForRepair() {
-        if (!isEnlisted && !isInFlight && !host.getCommitter().isFull() && repair.pollReady()) {
-            host.getCommitter().enlist(this, repair.getRecordBytes());
-            host.getCommitter().requestCommit();
+        if (!isEnlisted && !isInFlight && !host.getCommitCycle().isFull() && repair.pollReady()) {
+            host.getCommitCycle().enlist(this, repair.getRecordBytes());
+            host.getCommitCycle().requestCommit();
             isEnlisted = true;
             isEnlistedForRepair = true;
         }
@@ -212,16 +209,16 @@ final class ActiveTask implements Participant {
         if (!isWaitingForThread) {
             return input;
         }
-        return host.getCommitter().isFull() ? Blockers.COMMIT : Blockers.BACKLOG;
+        return host.getCommitCycle().isFull() ? Blockers.COMMIT : Blockers.BACKLOG;
     }
 
     /** Asks for a commit of what is staged, and returns whether a transaction has taken it. */
     boolean pollSeal() {
-        if (!host.getCommitter().pollDeferredInput()) {
+        if (!host.getCommitCycle().pollDeferredInput()) {
             return false;
         }
         if (isEnlisted) {
-            host.getCommitter().requestCommit();
+            host.getCommitCycle().requestCommit();
         }
         return !isEnlisted;
     }
@@ -229,7 +226,7 @@ final class ActiveTask implements Participant {
     private void enlistStagedWork() {
         if (!isAbandoned && execution.hasStagedProgress()) {
             long stagedBytes = buffer.getOpenBytes() + execution.getStagedOutputBytes();
-            host.getCommitter().enlist(this, stagedBytes - enlistedBytes);
+            host.getCommitCycle().enlist(this, stagedBytes - enlistedBytes);
             enlistedBytes = stagedBytes;
             isEnlisted = true;
         }

@@ -56,7 +56,7 @@ final class Blockers {
         if (phase instanceof Phase.Following) {
             return new Stall(
                     Cause.FENCE_PENDING,
-                    host.getCommitter().getReadySession() == null
+                    host.getCommitCycle().getReadySession() == null
                             ? "the transactional producer has not started: "
                                     + describeCommit(host).detail()
                             : "the previous owner has not released its claim",
@@ -66,7 +66,7 @@ final class Blockers {
     }
 
     private static Stall describeCommit(TaskHost host) {
-        return Objects.requireNonNullElse(host.getCommitter().getStall(host.getNowMs()), COMMIT)
+        return Objects.requireNonNullElse(host.getCommitCycle().getStall(host.getNowMs()), COMMIT)
                 .withDuration(0);
     }
 

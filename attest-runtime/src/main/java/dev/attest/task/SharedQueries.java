@@ -37,7 +37,7 @@ public final class SharedQueries {
         return new LogQueries() {
             private <T> Request<T> startRequest(String description, Supplier<CompletableFuture<T>> call) {
                 // A record that is fetched just before a commit would miss that commit while it waits for the answer.
-                var unused = host.getCommitter().pollDeferredInput();
+                var unused = host.getCommitCycle().pollDeferredInput();
                 return new Request<>(description, host, call);
             }
 

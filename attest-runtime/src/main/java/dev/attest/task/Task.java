@@ -234,13 +234,13 @@ public final class Task {
         }
         if (isOwner && context.ownership().mayFenceClaimsBefore(control, Long.MAX_VALUE)) {
             reporter.markWaiting(host.getNowMs());
-            Session session = host.getCommitter().getReadySession();
+            Session session = host.getCommitCycle().getReadySession();
             if (session != null && host.hasReached(nextClaimMs)) {
                 var placement = Objects.requireNonNull(control.placement());
                 // Repeated attempts must not delay the commits of the other tasks.
                 if (placement.offset() != claimedPlacementOffset) {
                     claimedPlacementOffset = placement.offset();
-                    host.getCommitter().expectTask(partition);
+                    host.getCommitCycle().expectTask(partition);
                 }
                 SessionClaim claim = new SessionClaim(placement, session, host.createId(), context.ownership(), host);
                 return new Acquiring(

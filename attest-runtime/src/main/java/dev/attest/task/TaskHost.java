@@ -1,13 +1,13 @@
 package dev.attest.task;
 
-import dev.attest.commit.Committer;
+import dev.attest.commit.CommitCycle;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.RestoreHost;
 import java.util.UUID;
 
 /** The thread that steps a task. Only a closed task changes hosts. */
 public interface TaskHost extends RestoreHost {
-    Committer getCommitter();
+    CommitCycle getCommitCycle();
 
     WarmUp getWarmUp();
 

@@ -1,12 +1,13 @@
 package dev.attest.worker;
 
-import dev.attest.commit.Committer;
-import dev.attest.commit.InputDeferral;
+import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Session;
+import dev.attest.commit.SessionManager;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
+import dev.attest.store.FeatureLevel;
 import dev.attest.task.Task;
 import dev.attest.task.TaskContext;
 import dev.attest.task.TaskHost;
@@ -33,8 +34,7 @@ final class TaskLoop extends Loop {
     private final TaskContext context;
     private final RandomGenerator random;
     private final BooleanSupplier isClosing;
-    private final InputDeferral deferral;
-    private final Committer committer;
+    private final CommitCycle cycle;
     private final WarmUp warmUp;
     private final LogReader inputReader;
     private final LogReader changelogReader;
@@ -58,8 +58,15 @@ final class TaskLoop extends Loop {
         warmUp = new WarmUp(context);
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
-        deferral = new InputDeferral(inputReader, this, context.settings().commitIntervalMs());
-        committer = new Committer(context.log(), context.settings(), this, deferral, random, context.listener());
+        SessionManager sessions = new SessionManager(context.log(), this, random, this::findFeatureLevel);
+        cycle = new CommitCycle(sessions, inputReader, context.settings(), this, context.clock(), context.listener());
+    }
+
+    /** Returns null until the control topic has been read. */
+    private @Nullable FeatureLevel findFeatureLevel() {
+        return context.monitor().getRunnableAgreement() == null
+                ? null
+                : context.ownership().control().getFeatureLevel();
     }
 
     /** Thread-safe. */
@@ -77,20 +84,20 @@ final class TaskLoop extends Loop {
 
     @Override
     protected void runStep() {
-        stalledSinceMs = Math.min(getNowMs(), committer.getStalledSinceMs());
+        stalledSinceMs = Math.min(getNowMs(), cycle.getStalledSinceMs());
         for (HostedTask hosted = arrivals.poll(); hosted != null; hosted = arrivals.poll()) {
             tasks.add(hosted);
         }
-        committer.poll();
+        cycle.poll();
         stepTasks();
-        pollCommitter();
+        pollCommitCycle();
         publishOffsets();
-        if (committer.getStalledSinceMs() < getNowMs() - context.settings().failureTimeoutMs() && !hasTaskToCommit()) {
-            committer.clearStall();
+        if (cycle.getStalledSinceMs() < getNowMs() - context.settings().failureTimeoutMs() && !hasTaskToCommit()) {
+            cycle.clearStall();
         }
-        stalledSinceMs = committer.getStalledSinceMs();
+        stalledSinceMs = cycle.getStalledSinceMs();
         if (isClosing.getAsBoolean() && tasks.stream().allMatch(hosted -> hosted.task.isClosed())) {
-            committer.close();
+            cycle.close();
             inputReader.close();
             changelogReader.close();
             getTermination().complete(null);
@@ -101,9 +108,9 @@ final class TaskLoop extends Loop {
     private void stepTasks() {
         restoreBudget.startStep(hasRunningTask(), updateTime());
         sliceShares.startStep();
-        deferral.startStep();
+        cycle.startStep();
         backlogQueue.startStep();
-        // After the deferral has seen its fetch complete, so that this step processes all of that input.
+        // After the cycle has seen its fetch complete, so that this step processes all of that input.
         inputReader.deliverWakeups();
         changelogReader.deliverWakeups();
         boolean areAllDue = pollSharedEvent();
@@ -120,17 +127,17 @@ final class TaskLoop extends Loop {
             restoreBudget.startTask(hosted.task.holdsClaim(), startMs);
             hasLeavingTask |= hosted.stepTask();
             boolean isExhausted = restoreBudget.finishTask(updateTime());
-            if (nextFirstIndex < 0 && (isExhausted || committer.isFull())) {
+            if (nextFirstIndex < 0 && (isExhausted || cycle.isFull())) {
                 nextFirstIndex = index + 1;
             }
             if (getNowMs() != startMs) {
-                stalledSinceMs = Math.min(getNowMs(), committer.getStalledSinceMs());
-                pollCommitter();
+                stalledSinceMs = Math.min(getNowMs(), cycle.getStalledSinceMs());
+                pollCommitCycle();
                 updateTime();
             }
         }
         firstIndex = nextFirstIndex < 0 ? firstIndex : nextFirstIndex;
-        deferral.finishStep();
+        cycle.finishStep();
         if (hasLeavingTask) {
             tasks.removeIf(hosted -> handOver(hosted.slot));
         }
@@ -139,7 +146,7 @@ final class TaskLoop extends Loop {
     /** Returns whether there is an event that concerns all tasks and wakes none of them. */
     private boolean pollSharedEvent() {
         Session previousSession = lastSession;
-        lastSession = committer.getReadySession();
+        lastSession = cycle.getReadySession();
         return !Objects.equals(lastSession, previousSession)
                 || isClosing.getAsBoolean()
                 || context.monitor().getFault() != null;
@@ -162,8 +169,8 @@ final class TaskLoop extends Loop {
                         || ownership.control().getTask(task.getPartition()).isOwner(ownership.worker()));
     }
 
-    private void pollCommitter() {
-        if (committer.poll()) {
+    private void pollCommitCycle() {
+        if (cycle.poll()) {
             scheduleStep(0);
         }
     }
@@ -217,14 +224,14 @@ final class TaskLoop extends Loop {
             }
             if (task.holdsClaim() && !task.isRunning()) {
                 // The first commit after an acquisition must not wait for a fetch.
-                deferral.suspend();
+                cycle.resumeFetches();
             }
             return isLeaving;
         }
 
         @Override
-        public Committer getCommitter() {
-            return committer;
+        public CommitCycle getCommitCycle() {
+            return cycle;
         }
 
         @Override
@@ -263,7 +270,7 @@ final class TaskLoop extends Loop {
 
         @Override
         public boolean mayProcess(int partition) {
-            if (committer.isFull()) {
+            if (cycle.isFull()) {
                 joinNextStep();
                 return false;
             }
@@ -277,7 +284,7 @@ final class TaskLoop extends Loop {
         @Override
         public int recordProcessing(int partition, long inputLag) {
             restoreBudget.recordProcessing();
-            deferral.recordProcessing();
+            cycle.recordProcessing();
             scheduleStep(0);
             return Math.max(sliceShares.countExtraSlices(inputLag), backlogQueue.countExtraSlices(partition, inputLag));
         }

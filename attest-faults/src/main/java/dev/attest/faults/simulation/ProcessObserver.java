@@ -10,8 +10,10 @@ import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import dev.attest.task.WorkerListener;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -23,6 +25,7 @@ final class ProcessObserver implements WorkerListener {
     private final StateDisk disk;
     private final Environment environment;
     private final Map<Integer, Long> claimOffsets = new HashMap<>();
+    private final Set<Long> claimNonces = new HashSet<>();
     private final Map<Integer, TaskStore> stores = new HashMap<>();
     private Runnable trigger = () -> {};
     private String wipeReason = "";
@@ -72,7 +75,14 @@ final class ProcessObserver implements WorkerListener {
                 && record.topic().equals(environment.getTopics().getControl().topic())) {
             ControlRecord value = ControlCodec.decodeValue(record.value());
             if (value instanceof ControlRecord.Claim claim) {
-                claimOffsets.put(claim.partition(), offset);
+                // A renewal keeps the high bits of its claim's nonce.
+                if (claimNonces.add(claim.nonce().getMostSignificantBits())) {
+                    claimOffsets.put(claim.partition(), offset);
+                } else {
+                    environment
+                            .recorder()
+                            .note("claim renewed", getCopy(claim.partition()).toString());
+                }
                 trigger.run();
             } else if (value instanceof ControlRecord.Beacon) {
                 noteOtherCoordinator(offset);

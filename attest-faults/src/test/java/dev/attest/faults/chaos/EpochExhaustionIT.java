@@ -1,6 +1,7 @@
 package dev.attest.faults.chaos;
 
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.faults.log.KafkaFixture;
@@ -18,10 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each commit uses one of 32,767 producer epochs, so a session under load runs out of them within an hour. */
+/** Each commit uses one of 32,767 epochs of one of two producers, which run out within two hours under load. */
 @EnabledIfSystemProperty(named = "chaos.epochs", matches = "true", disabledReason = "takes several minutes")
 class EpochExhaustionIT {
-    private static final int COMMIT_COUNT = 34_000;
+    private static final int COMMIT_COUNT = 66_000;
 
     @ParameterizedTest(name = "latest brokers: {0}")
     @ValueSource(booleans = {false, true})
@@ -47,6 +48,7 @@ class EpochExhaustionIT {
             job.stopLoad();
             System.out.println(job.resendAndCheck() + "\n" + worker.readLog());
             job.requireNoWipe();
+            assertThat(worker.readLog()).contains(" continues as ").doesNotContain("its tasks are verified again");
         }
     }
 }

@@ -68,6 +68,7 @@ class LastEpochIT {
         UUID sessionId = createSession(31_998);
         TransactionWriter writer = fixture.waitFor(log.openWriter(sessionId));
         fixture.waitFor(fixture.commit(writer, "1"));
+        assertThat(writer.isNearLastEpoch()).isTrue();
         assertThatThrownBy(() -> fixture.waitFor(fixture.commit(writer, "2"))).hasMessageContaining("producer epochs");
         fixture.waitFor(log.fence(sessionId));
         assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1");

@@ -12,6 +12,7 @@ import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
+import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
 import dev.attest.store.InputPosition;
 import java.util.List;
@@ -113,6 +114,26 @@ abstract class LogContract {
         assertThat(fixture.readThroughBarrier(successor, fixture.getChangelog(0)))
                 .containsExactly("1");
         assertThat(fixture.readThroughBarrier(successor, fixture.getOutput(0))).containsExactly("1");
+    }
+
+    @Test
+    void producersCommitInTurnAndOneFenceCoversAll() {
+        UUID sessionId = SessionIds.createSessionId(UUID.randomUUID(), 3);
+        List<TransactionWriter> writers =
+                log.openWriters(sessionId).stream().map(fixture::waitFor).toList();
+        List<String> values = List.of("0", "1", "2", "3", "4");
+        for (int index = 0; index < values.size(); index++) {
+            fixture.waitFor(fixture.commit(writers.get(index % 2), values.get(index)));
+        }
+        assertThat(fixture.waitFor(writers.get(0).measureMarkerDelayMs())).isNotNegative();
+        writers.get(2).openConnections(0);
+        fixture.waitFor(fixture.openLog().fence(sessionId));
+        for (TransactionWriter writer : writers) {
+            assertThatThrownBy(() -> fixture.waitFor(fixture.commit(writer, "fenced")))
+                    .isInstanceOf(LogException.class);
+        }
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).isEqualTo(values);
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).isEqualTo(values);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
+import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,7 +41,8 @@ class SkippedMarkerIT {
     private static final int COMMITTED_THEN_ABORTED = 1;
     private static final int FENCED = 2;
     private static final int TIMED_OUT = 3;
-    private static final int PLAIN_PRODUCER = 4;
+    private static final int CONTINUED_ON_SECOND_ID = 4;
+    private static final int PLAIN_PRODUCER = 5;
 
     private LocalCluster cluster;
     private Admin admin;
@@ -72,6 +74,7 @@ class SkippedMarkerIT {
         PausedCommit committed = new PausedCommit(log, COMMITTED);
         PausedCommit continued = new PausedCommit(log, COMMITTED_THEN_ABORTED);
         PausedCommit fenced = new PausedCommit(log, FENCED);
+        PausedCommit alternating = new PausedCommit(log, CONTINUED_ON_SECOND_ID);
         KafkaProducer<byte[], byte[]> plain = fixture.createProducer("plain");
         sendTransaction(plain, "1");
         PausedCommit timedOut = new PausedCommit(expiringLog, TIMED_OUT);
@@ -81,8 +84,10 @@ class SkippedMarkerIT {
         fixture.waitUntil(this::isOutputLeaderless);
         fixture.waitFor(committed.finish());
         fixture.waitFor(continued.finish());
+        fixture.waitFor(alternating.finish());
         plain.commitTransaction();
         continued.start("2");
+        CompletableFuture<long[]> secondCommit = alternating.commitOnOtherProducer("2");
         List<CompletableFuture<Void>> fences = List.of(log.fence(committed.sessionId), log.fence(fenced.sessionId));
         fixture.waitUntil(() -> getState(timedOut.getTransactionalId()) != TransactionState.ONGOING);
         if (skipsMarkers) {
@@ -95,15 +100,17 @@ class SkippedMarkerIT {
         cluster.waitForBrokers();
         fences.forEach(fence -> fixture.waitUntil(fence::isDone));
         continued.waitUntilPaused();
+        fixture.waitFor(secondCommit);
         sendTransaction(plain, "2");
         getResult(admin.fenceProducers(List.of("plain")).all());
-        Stream.of(committed, continued, fenced, timedOut)
+        Stream.of(committed, continued, fenced, timedOut, alternating)
                 .forEach(commit -> fixture.waitFor(log.fence(commit.sessionId)));
 
         assertCommitted(log, COMMITTED, List.of("1"), List.of("1"));
         assertCommitted(log, COMMITTED_THEN_ABORTED, List.of("1"), List.of("1"));
         assertCommitted(log, FENCED, List.of(), List.of());
         assertCommitted(log, TIMED_OUT, List.of(), List.of());
+        assertCommitted(log, CONTINUED_ON_SECOND_ID, List.of("1", "2"), List.of("1", "2"));
         // Without the guard, the abort of the second transaction also covers the first one's output.
         assertCommitted(log, PLAIN_PRODUCER, skipsMarkers ? List.of() : List.of("1"), List.of("1"));
     }
@@ -161,7 +168,8 @@ class SkippedMarkerIT {
 
     /** A session whose commit writes to both partitions, and then waits for a third topic that does not exist yet. */
     private final class PausedCommit {
-        final UUID sessionId = UUID.randomUUID();
+        final UUID sessionId = SessionIds.createSessionId(UUID.randomUUID(), 2);
+        private final TransactionWriter otherWriter;
         private final TransactionWriter writer;
         private final int partition;
 
@@ -170,7 +178,9 @@ class SkippedMarkerIT {
 
         PausedCommit(Log log, int partition) {
             this.partition = partition;
-            writer = fixture.waitFor(log.openWriter(sessionId));
+            List<CompletableFuture<TransactionWriter>> writers = log.openWriters(sessionId);
+            otherWriter = fixture.waitFor(writers.get(0));
+            writer = fixture.waitFor(writers.get(1));
             start("1");
             waitUntilPaused();
         }
@@ -181,6 +191,12 @@ class SkippedMarkerIT {
                     List.of(
                             createRecord(fixture.getOutput(partition), value),
                             createRecord(new TopicPartition(getAbsentTopic(), 0), value)),
+                    List.of(createRecord(fixture.getChangelog(partition), value)));
+        }
+
+        CompletableFuture<long[]> commitOnOtherProducer(String value) {
+            return otherWriter.commit(
+                    List.of(createRecord(fixture.getOutput(partition), value)),
                     List.of(createRecord(fixture.getChangelog(partition), value)));
         }
 
@@ -203,7 +219,8 @@ class SkippedMarkerIT {
         }
 
         String getTransactionalId() {
-            return fixture.topics.applicationId() + "-" + sessionId;
+            return fixture.topics.getTransactionalId(
+                    SessionIds.listProducerIds(sessionId).get(1));
         }
 
         private String getAbsentTopic() {

@@ -30,14 +30,17 @@ public record Transactions(LocalCluster cluster, String applicationId) {
     public String pauseInTransaction(ChildProcess worker, BooleanSupplier isSuitable) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (System.nanoTime() < deadlineNanos) {
-            if (listOpenTransactions().isEmpty()) {
+            if (listTransactions(TransactionState.ONGOING).isEmpty()) {
                 continue;
             }
             worker.pause();
             // A request to commit may already have been sent.
             LockSupport.parkNanos(SETTLE_NANOS);
-            List<String> openIds = listOpenTransactions();
-            if (!openIds.isEmpty() && isSuitable.getAsBoolean()) {
+            List<String> openIds = listTransactions(TransactionState.ONGOING);
+            // The records of the session's other producer look uncommitted until their markers are written.
+            if (!openIds.isEmpty()
+                    && listTransactions(TransactionState.PREPARE_COMMIT).isEmpty()
+                    && isSuitable.getAsBoolean()) {
                 return openIds.get(0);
             }
             worker.resume();
@@ -90,8 +93,8 @@ public record Transactions(LocalCluster cluster, String applicationId) {
                 .anyMatch(producer -> producer.currentTransactionStartOffset().isPresent());
     }
 
-    private List<String> listOpenTransactions() {
-        ListTransactionsOptions options = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
+    private List<String> listTransactions(TransactionState state) {
+        ListTransactionsOptions options = new ListTransactionsOptions().filterStates(List.of(state));
         return getResult(cluster.getAdmin().listTransactions(options).all()).stream()
                 .map(TransactionListing::transactionalId)
                 .filter(id -> id.startsWith(applicationId + "-"))

@@ -49,6 +49,7 @@ class SimulationTest {
                 "reads of committed state",
                 "query answered",
                 "session ended",
+                "claim renewed",
                 "worker stopped"));
         TRANSITIONS.forEach(
                 (from, targets) -> targets.forEach(to -> expected.add("transition: " + from + " -> " + to)));

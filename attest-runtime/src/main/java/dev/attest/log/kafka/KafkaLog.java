@@ -9,6 +9,7 @@ import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PackedRecords;
+import dev.attest.log.SessionIds;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
@@ -17,6 +18,7 @@ import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
 import dev.attest.log.kafka.protocol.DiscardingEncoder;
 import dev.attest.log.kafka.protocol.OffsetLookup;
+import dev.attest.log.kafka.protocol.ProducerThrottle;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
 import java.util.HashMap;
@@ -150,14 +152,30 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<TransactionWriter> openWriter(UUID sessionId) {
+    public CompletableFuture<TransactionWriter> openWriter(UUID producerId) {
+        return createWriter(producerId, new ProducerThrottle(), 1);
+    }
 
+    @Override
+    public List<CompletableFuture<TransactionWriter>> openWriters(UUID sessionId) {
+        List<UUID> producerIds = SessionIds.listProducerIds(sessionId);
+        ProducerThrottle throttle = new ProducerThrottle();
+        int turnCount = Math.min(producerIds.size(), TransactionWriter.MAX_TURN_COUNT);
+        return producerIds.stream()
+                .map(id -> createWriter(id, throttle, turnCount))
+                .toList();
+    }
+
+    private CompletableFuture<TransactionWriter> createWriter(
+            UUID producerId, ProducerThrottle throttle, int turnCount) {
         return Futures.translateFailure(
-                "start session " + sessionId,
-                () -> addChild(() -> new KafkaTransactionWriter(() -> markerGuard, children::remove))
+                "start session " + SessionIds.getSessionId(producerId),
+                () -> addChild(() ->
+                                new KafkaTransactionWriter(requests, turnCount, () -> markerGuard, children::remove))
                         .initialize(
                                 () -> new TransactionalProducer(
-                                        settings.createWriterSettings(topics.getTransactionalId(sessionId)),
+                                        settings.createWriterSettings(topics.getTransactionalId(producerId)),
+                                        throttle,
                                         topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE)),
                                 listTransactionalTopics()));
     }
@@ -171,11 +189,14 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
         return Futures.translateFailure(
-                "fence session " + sessionId,
-                () -> coordinators.runOperation(
-                        topics.getTransactionalId(sessionId),
-                        coordinator -> SessionFencer.fenceSession(
-                                coordinator, requests.getDefaultPolicy().timeoutMs())));
+                "fence session " + sessionId, () -> SessionIds.fenceProducers(sessionId, this::fenceProducer));
+    }
+
+    private CompletableFuture<Void> fenceProducer(UUID producerId) {
+        return coordinators.runOperation(
+                topics.getTransactionalId(producerId),
+                coordinator -> SessionFencer.fenceSession(
+                        coordinator, requests.getDefaultPolicy().timeoutMs()));
     }
 
     @Override

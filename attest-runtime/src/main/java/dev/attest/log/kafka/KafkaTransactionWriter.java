@@ -1,8 +1,11 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.kafka.marker.MarkerDelay;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.marker.MarkerWait;
+import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
 import java.util.HashSet;
 import java.util.List;
@@ -23,18 +26,26 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the blocking calls of a session's producer on one thread. While transactions follow each other closely and on
+ * Runs the blocking calls of one producer on one thread. While transactions follow each other closely and on
  * the same partitions, it begins the next one in the idle time between them ({@code journal/transaction-writer.md}).
  */
 final class KafkaTransactionWriter implements TransactionWriter, Client {
     /** A transaction that began early and still has no records after this time is committed empty. */
     private static final long MAX_IDLE_MS = 1_000;
 
+    /** A transaction with records. */
+    private record Commit(TransactionalProducer.Offsets offsets, long endNanos, boolean isNearLastEpoch) {}
+
+    private final RequestLoop requests;
+    private final int turnCount;
     private final ScheduledThreadPoolExecutor executor =
             new ScheduledThreadPoolExecutor(1, task -> Futures.createThread("commit", task));
     private final Supplier<@Nullable MarkerGuard> guardSource;
     private final Consumer<Client> onClose;
     private volatile boolean isBeginPending;
+    private volatile boolean isCommitRequested;
+    private volatile List<String> topics = List.of();
+    private volatile @Nullable Commit lastCommit;
     private volatile @Nullable Throwable failure;
     private volatile @Nullable Thread thread;
 
@@ -47,8 +58,14 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private boolean hasConfirmedMarkers;
     private long previousEndNanos;
 
-    /** {@code guardSource} returns null while no broker skips markers. */
-    KafkaTransactionWriter(Supplier<@Nullable MarkerGuard> guardSource, Consumer<Client> onClose) {
+    /** {@code guardSource} returns null while no broker skips markers. The session uses {@code turnCount} writers in turn. */
+    KafkaTransactionWriter(
+            RequestLoop requests,
+            int turnCount,
+            Supplier<@Nullable MarkerGuard> guardSource,
+            Consumer<Client> onClose) {
+        this.requests = requests;
+        this.turnCount = turnCount;
         this.guardSource = guardSource;
         this.onClose = onClose;
         executor.setRemoveOnCancelPolicy(true);
@@ -56,10 +73,22 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     }
 
     CompletableFuture<TransactionWriter> initialize(Supplier<TransactionalProducer> factory, List<String> topics) {
+        this.topics = topics;
         return submit(() -> {
             producer = factory.get();
             producer.initialize(topics);
             return this;
+        });
+    }
+
+    @Override
+    public void openConnections(int partition) {
+        List<TopicPartition> partitions = topics.stream()
+                .map(topic -> new TopicPartition(topic, partition))
+                .toList();
+        var unused = submit(() -> {
+            Objects.requireNonNull(producer).openConnections(partitions, () -> isCommitRequested);
+            return true;
         });
     }
 
@@ -71,8 +100,36 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     @Override
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
+        long requestedAtMs = BrokerConnections.getNowMs();
+        isCommitRequested = true;
         return Futures.translateFailure(
-                "commit a transaction", () -> submit(() -> commitRecords(outputs, changelogRecords)));
+                "commit a transaction",
+                () -> submit(() -> {
+                    isCommitRequested = false;
+                    TransactionalProducer.Offsets offsets = commitRecords(outputs, changelogRecords, requestedAtMs);
+                    lastCommit = new Commit(
+                            offsets,
+                            previousEndNanos,
+                            Objects.requireNonNull(producer).isNearLastEpoch());
+                    return offsets.changelogOffsets();
+                }));
+    }
+
+    @Override
+    public boolean isNearLastEpoch() {
+        Commit commit = lastCommit;
+        return commit != null && commit.isNearLastEpoch();
+    }
+
+    @Override
+    public Timings getLastTimings() {
+        return Objects.requireNonNull(lastCommit).offsets().timings();
+    }
+
+    @Override
+    public CompletableFuture<Long> measureMarkerDelayMs() {
+        Commit commit = Objects.requireNonNull(lastCommit);
+        return MarkerDelay.measureDelayMs(requests, commit.offsets().partitionOffsets(), commit.endNanos());
     }
 
     @Override
@@ -110,13 +167,16 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         }
     }
 
-    private long[] commitRecords(
-            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
+    private TransactionalProducer.Offsets commitRecords(
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            long requestedAtMs)
             throws ExecutionException, InterruptedException {
         isBeginPending = false;
         long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - previousEndNanos);
         waitForPreviousTransaction();
-        TransactionalProducer.Offsets offsets = Objects.requireNonNull(producer).commit(outputs, changelogRecords);
+        TransactionalProducer.Offsets offsets =
+                Objects.requireNonNull(producer).commit(outputs, changelogRecords, requestedAtMs);
         Set<TopicPartition> newPartitions =
                 new HashSet<>(offsets.partitionOffsets().keySet());
         newPartitions.removeAll(previousOffsets.keySet());
@@ -125,20 +185,20 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         previousEndNanos = System.nanoTime();
         // Beginning early costs a request, and a marker for each partition that is added in vain.
         if (idleMs < getMaxIdleMs()
-                && 20 * producer.getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
+                && 20L * turnCount * producer.getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
                 && 4 * newPartitions.size() < previousOffsets.size()) {
             isBeginPending = true;
             // Until its markers are written, the coordinator would refuse.
             startTimer(idleMs / 2, this::beginEarly);
         }
-        return offsets.changelogOffsets();
+        return offsets;
     }
 
     private @Nullable Void beginEarly() throws ExecutionException, InterruptedException {
         if (isBeginPending) {
             waitForPreviousTransaction();
             if (Objects.requireNonNull(producer).begin(previousOffsets.keySet())) {
-                startTimer(getMaxIdleMs(), () -> commitRecords(List.of(), List.of()));
+                startTimer(getMaxIdleMs(), () -> commitRecords(List.of(), List.of(), BrokerConnections.getNowMs()));
             }
             isBeginPending = false;
         }

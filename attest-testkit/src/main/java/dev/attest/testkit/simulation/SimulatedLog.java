@@ -7,6 +7,7 @@ import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.ProducerRecords;
+import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import java.util.ArrayList;
@@ -106,8 +107,8 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
-    public CompletableFuture<TransactionWriter> openWriter(UUID sessionId) {
-        TransactionalId id = cluster.getTransactionalId(sessionId);
+    public CompletableFuture<TransactionWriter> openWriter(UUID producerId) {
+        TransactionalId id = cluster.getTransactionalId(producerId);
         return callThen(
                 id.getRoute(),
                 id::initializeProducer,
@@ -116,9 +117,12 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<Void> fence(UUID sessionId) {
-        TransactionalId id = cluster.getTransactionalId(sessionId);
         CompletableFuture<Void> result = new CompletableFuture<>();
-        SessionFencer.fenceSession(new SimulatedCoordinator(cluster, connection, id), DELIVERY_TIMEOUT_MS)
+        SessionIds.fenceProducers(
+                        sessionId,
+                        producerId -> SessionFencer.fenceSession(
+                                new SimulatedCoordinator(cluster, connection, cluster.getTransactionalId(producerId)),
+                                DELIVERY_TIMEOUT_MS))
                 .whenComplete((unused, failure) -> {
                     if (failure == null) {
                         result.complete(null);

@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** A transactional producer. It sends each partition's records in batches of random size, then the commit request. */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks forward each outcome to the future that the caller holds.
 final class SimulatedWriter implements TransactionWriter {
+    /** Epochs run low after 2 to 1,024 commits, so that rotations coincide with faults. */
+    private static final int ROTATION_SCALE_COUNT = 10;
+
     private final SimulatedCluster cluster;
     private final SimulatedConnection connection;
     private final TransactionalId id;
     private final int epoch;
+    private final long rotationCommitCount;
     private final Set<Runnable> closeActions;
     private final Runnable closeAction = this::close;
     private @Nullable Commit lastCommit;
@@ -37,6 +41,7 @@ final class SimulatedWriter implements TransactionWriter {
         this.connection = connection;
         this.id = id;
         this.epoch = epoch;
+        rotationCommitCount = 2L << Math.floorMod(id.getProducerId().hashCode(), ROTATION_SCALE_COUNT);
         this.closeActions = closeActions;
         closeActions.add(closeAction);
     }
@@ -61,6 +66,11 @@ final class SimulatedWriter implements TransactionWriter {
         lastCommit = new Commit(lastCommit == null ? 0 : lastCommit.number + 1, outputs, changelogRecords);
         lastCommit.start();
         return lastCommit.result;
+    }
+
+    @Override
+    public boolean isNearLastEpoch() {
+        return lastCommit != null && lastCommit.number >= rotationCommitCount;
     }
 
     @Override

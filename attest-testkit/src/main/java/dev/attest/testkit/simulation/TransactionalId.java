@@ -1,6 +1,7 @@
 package dev.attest.testkit.simulation;
 
 import dev.attest.log.LogException;
+import dev.attest.log.SessionIds;
 import dev.attest.log.fence.TransactionCoordinator.Description;
 import java.util.Objects;
 import java.util.UUID;
@@ -9,25 +10,29 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transaction coordinator's state of one session, under transaction version 2: a request names its producer epoch
+ * The transaction coordinator's state of one producer, under transaction version 2: a request names its producer epoch
  * and its transaction, so a delayed or repeated one never acts on a later transaction.
  */
 final class TransactionalId {
     private final SimulatedCluster cluster;
-    private final UUID sessionId;
+    private final UUID producerId;
     private TransactionState decision = TransactionState.EMPTY;
     private int currentEpoch = -1;
     private int commitCount;
     private long currentNumber;
     private @Nullable SimulatedTransaction current;
 
-    TransactionalId(SimulatedCluster cluster, UUID sessionId) {
+    TransactionalId(SimulatedCluster cluster, UUID producerId) {
         this.cluster = cluster;
-        this.sessionId = sessionId;
+        this.producerId = producerId;
+    }
+
+    UUID getProducerId() {
+        return producerId;
     }
 
     Route getRoute() {
-        return new Route(Route.Kind.TRANSACTION_COORDINATOR, sessionId);
+        return new Route(Route.Kind.TRANSACTION_COORDINATOR, producerId);
     }
 
     /** Aborts the open transaction and returns a new epoch, or returns null while the log accepts no write. */
@@ -88,7 +93,7 @@ final class TransactionalId {
                     || cluster.getTransactionLog().isFollowerPaused()) {
                 return null;
             }
-            SimulatedTransaction started = new SimulatedTransaction(cluster, sessionId);
+            SimulatedTransaction started = new SimulatedTransaction(cluster, SessionIds.getSessionId(producerId));
             current = started;
             currentNumber = number;
             decision = TransactionState.ONGOING;
@@ -120,7 +125,7 @@ final class TransactionalId {
 
     private void requireCurrent(int epoch, long number) {
         if (epoch != currentEpoch || number < currentNumber) {
-            throw new LogException("session " + sessionId + " is fenced", null);
+            throw new LogException("session " + producerId + " is fenced", null);
         }
     }
 }

@@ -50,6 +50,12 @@ final class CoordinatorClient {
         return request == null ? null : "sending " + request.name + " to the transaction coordinator: " + lastError;
     }
 
+    /** Returns the broker that answered the last request, or null. */
+    @Nullable
+    Node getBroker() {
+        return coordinator;
+    }
+
     /** Returns the epoch of the first transaction. Gives up after {@code max.block.ms}. */
     ProducerEpoch initialize() throws InterruptedException {
         InitProducerIdRequestData request = new InitProducerIdRequestData()

@@ -12,7 +12,7 @@ public final class CoordinatorPool {
     /** Above the indexes that the loop's other callers use. */
     private static final int FIRST_CONNECTION_INDEX = 8;
 
-    private static final int MAX_CONNECTION_COUNT = 16;
+    private static final int MAX_CONNECTION_COUNT = 24;
 
     private final RequestLoop loop;
     private final int transactionTimeoutMs;

@@ -1,10 +1,10 @@
 package dev.attest.log.kafka.protocol;
 
 /**
- * What the brokers' quotas demand of one producer. A broker accepts the request that exceeds a quota, and then ignores
- * the connection for as long as the excess requires. One thread updates it, and any thread may read it.
+ * What the brokers' quotas demand of one session's producers, which share them. A broker accepts the request that exceeds a quota, and then ignores
+ * the connection for as long as the excess requires. Thread-safe.
  */
-final class ProducerThrottle {
+public final class ProducerThrottle {
     /** One large request would be throttled for minutes, and so would the heartbeats that share its quota. */
     private static final long MIN_REQUEST_LIMIT_BYTES = 1 << 20;
 
@@ -12,8 +12,7 @@ final class ProducerThrottle {
     private volatile long totalMs;
     private long requestLimitBytes = MIN_REQUEST_LIMIT_BYTES;
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writing thread.
-    void recordResponse(long requestBytes, int throttleMs) {
+    synchronized void recordResponse(long requestBytes, int throttleMs) {
         if (throttleMs <= 0) {
             requestLimitBytes = Math.max(requestLimitBytes, 4 * requestBytes);
             return;
@@ -25,7 +24,7 @@ final class ProducerThrottle {
         endMs = newEndMs;
     }
 
-    long getRequestLimitBytes() {
+    synchronized long getRequestLimitBytes() {
         return requestLimitBytes;
     }
 

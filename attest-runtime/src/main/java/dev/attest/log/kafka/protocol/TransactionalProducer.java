@@ -1,6 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.PackedRecords;
+import dev.attest.log.TransactionWriter.Timings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionalProducer implements AutoCloseable {
     /** Where a committed transaction is. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    public record Offsets(long[] changelogOffsets, Map<TopicPartition, WrittenRange> partitionOffsets) {}
+    public record Offsets(
+            long[] changelogOffsets, Map<TopicPartition, WrittenRange> partitionOffsets, Timings timings) {}
 
     /** The offsets of a transaction's first and last record in one partition. */
     public record WrittenRange(long firstOffset, long lastOffset) {}
@@ -38,19 +41,26 @@ public final class TransactionalProducer implements AutoCloseable {
      */
     public static final int MAX_EPOCH = 32_000;
 
+    /** Leaves over ten minutes at the default commit interval to replace the producer. */
+    public static final int ROTATION_EPOCH = 28_000;
+
+    private static final long CONNECT_POLL_INTERVAL_MS = 2;
+
     private final ProducerConfig config;
     private final BatchEncoder encoder;
     private final ToIntFunction<String> batchLimits;
     private final BrokerConnections connections;
     private final CoordinatorClient coordinator;
-    private final ProducerThrottle throttle = new ProducerThrottle();
+    private final ProducerThrottle throttle;
     private final BatchSender sender;
     private final Set<TopicPartition> addedPartitions = new HashSet<>();
     private @Nullable ProducerEpoch epoch;
     private long replicationNanos;
 
     /** {@code batchLimits} returns the {@code max.message.bytes} of a topic. */
-    public TransactionalProducer(Map<String, Object> settings, ToIntFunction<String> batchLimits) {
+    public TransactionalProducer(
+            Map<String, Object> settings, ProducerThrottle throttle, ToIntFunction<String> batchLimits) {
+        this.throttle = throttle;
         Map<String, Object> complete = new HashMap<>(settings);
         complete.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         complete.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
@@ -67,6 +77,31 @@ public final class TransactionalProducer implements AutoCloseable {
     public void initialize(List<String> topics) throws InterruptedException {
         topics.forEach(connections::addTopic);
         epoch = coordinator.initialize();
+    }
+
+    /** Connects to the coordinator and to the leaders of {@code partitions}, briefly and until {@code isCancelled}. */
+    public void openConnections(List<TopicPartition> partitions, BooleanSupplier isCancelled)
+            throws InterruptedException {
+        long deadlineMs = BrokerConnections.getNowMs() + BrokerConnections.CONNECT_TIMEOUT_MS;
+        // Notices the connections that a broker has closed while they were idle.
+        connections.poll(0);
+        while (!isCancelled.getAsBoolean() && BrokerConnections.getNowMs() < deadlineMs) {
+            Node broker = coordinator.getBroker();
+            boolean isConnected = broker == null || connections.connect(broker);
+            for (TopicPartition partition : partitions) {
+                Node leader = connections.getMetadata().fetch().leaderFor(partition);
+                isConnected &= leader == null || connections.connect(leader);
+            }
+            if (isConnected) {
+                return;
+            }
+            connections.poll(CONNECT_POLL_INTERVAL_MS);
+        }
+    }
+
+    /** Requires a producer that is between transactions. */
+    public boolean isNearLastEpoch() {
+        return Objects.requireNonNull(epoch).epoch() >= ROTATION_EPOCH;
     }
 
     /** Returns the time after which the coordinator aborts a transaction. */
@@ -123,28 +158,40 @@ public final class TransactionalProducer implements AutoCloseable {
 
     /**
      * Blocks until the transaction is committed. It has begun or has at least one record. Each record names its
-     * partition.
+     * partition. {@code requestedAtMs} is the start of its {@link Timings}.
      */
     public Offsets commit(
-            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords)
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            long requestedAtMs)
             throws InterruptedException {
         ProducerEpoch current = takeEpoch();
+        long startMs = BrokerConnections.getNowMs();
         Map<TopicPartition, PartitionWrite> writes =
                 encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords)), current);
+        long encodedMs = BrokerConnections.getNowMs();
         if (hasSeveralLeaders(writes.keySet())) {
             addPartitions(current, writes.keySet());
         }
+        long addedMs = BrokerConnections.getNowMs();
         sender.sendAll(writes.values());
+        long sentMs = BrokerConnections.getNowMs();
         long startNanos = System.nanoTime();
         epoch = coordinator.commit(current);
         replicationNanos = System.nanoTime() - startNanos;
+        Timings timings = new Timings(
+                startMs - requestedAtMs,
+                encodedMs - startMs,
+                addedMs - encodedMs,
+                sentMs - addedMs,
+                BrokerConnections.getNowMs() - sentMs);
         addedPartitions.clear();
         Map<TopicPartition, WrittenRange> partitionOffsets = new HashMap<>(2 * writes.size());
         for (PartitionWrite write : writes.values()) {
             partitionOffsets.put(
                     write.partition, new WrittenRange(write.getOffset(0), write.getOffset(write.recordCount - 1)));
         }
-        return new Offsets(findLastOffsets(changelogRecords, writes), partitionOffsets);
+        return new Offsets(findLastOffsets(changelogRecords, writes), partitionOffsets, timings);
     }
 
     @Override
@@ -157,7 +204,7 @@ public final class TransactionalProducer implements AutoCloseable {
         epoch = null;
         if (addedPartitions.isEmpty()) {
             if (current.epoch() >= MAX_EPOCH) {
-                throw new KafkaException("the session has used up its producer epochs, which is routine");
+                throw new KafkaException("the session has used up its producer epochs");
             }
             waitForThrottle();
         }

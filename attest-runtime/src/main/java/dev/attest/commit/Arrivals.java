@@ -1,0 +1,49 @@
+package dev.attest.commit;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The newly acquired tasks whose first commit has not started. They wait briefly for each other, because a task that
+ * just missed their transaction would find the spare producer in use.
+ */
+final class Arrivals {
+    /** An acquisition takes about twice as long as a commit. One that takes this much longer is a rebuild. */
+    private static final int TIMEOUT_IN_COMMIT_LATENCIES = 6;
+
+    private static final long MAX_LATENCY_MS = 100;
+
+    private final Map<Integer, Long> acquisitionStartsMs = new HashMap<>();
+    private final Set<Participant> tasks = new LinkedHashSet<>();
+    private long firstArrivalMs;
+
+    void startAcquisition(int partition, long nowMs) {
+        acquisitionStartsMs.put(partition, nowMs);
+    }
+
+    void finishAcquisition(int partition) {
+        acquisitionStartsMs.remove(partition);
+    }
+
+    void addTask(Participant task, long nowMs) {
+        firstArrivalMs = tasks.isEmpty() ? nowMs : firstArrivalMs;
+        tasks.add(task);
+    }
+
+    /** Returns a modifiable view. */
+    Set<Participant> getTasks() {
+        return tasks;
+    }
+
+    /** Returns when the tasks stop waiting for other acquisitions. */
+    long getDeadlineMs(long commitLatencyMs) {
+        long latencyMs = Math.min(MAX_LATENCY_MS, commitLatencyMs);
+        long deadlineMs = Long.MIN_VALUE;
+        for (long startMs : acquisitionStartsMs.values()) {
+            deadlineMs = Math.max(deadlineMs, startMs + TIMEOUT_IN_COMMIT_LATENCIES * latencyMs);
+        }
+        return Math.min(deadlineMs, firstArrivalMs + latencyMs);
+    }
+}

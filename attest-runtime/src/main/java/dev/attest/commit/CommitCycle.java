@@ -1,0 +1,308 @@
+package dev.attest.commit;
+
+import dev.attest.log.LogReader;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.Stall;
+import dev.attest.runtime.WorkerSettings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one thread fetches its input and when it seals a transaction ({@code journal/commit-cycle.md}). Safety
+ * depends on none of these decisions.
+ */
+public final class CommitCycle implements AutoCloseable {
+    /** When Kafka is slow, input that arrives during the wait for it still joins the commit, for at most this time. */
+    static final long MAX_WRITER_WAIT_MS = 500;
+
+    /** The states follow each other in this order. A seal starts the next cycle in one of them. */
+    private enum State {
+        /** After a late commit: the fetch waits for the next producer, so that slow brokers get fewer requests. */
+        AWAITING_WRITER,
+        /** The cycle's only fetch is scheduled for the commit's time, or is in flight. */
+        FETCHING,
+        /** Until a step in which no task has processed input. */
+        PROCESSING,
+        /** Fetches are periodic, until the commit is due, a task has staged work and the next producer is ready. */
+        SEALING
+    }
+
+    private final SessionManager sessions;
+    private final LogReader inputReader;
+    private final Scheduling scheduling;
+    private final long intervalMs;
+    private final CommitTrace trace;
+    private final Committer committer;
+    private final FetchPolicy fetchPolicy;
+    private final Arrivals arrivals = new Arrivals();
+    private State state = State.SEALING;
+    private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<?> preparation;
+    private boolean isDeferred;
+    private boolean hasProcessedInStep;
+    private long lastSealMs;
+    private long commitAtMs;
+    private long writerDeadlineMs;
+    private long fetchAtMs;
+    private long fetchEndMs;
+    private long processingEndMs;
+    private long stepStartMs;
+    private long processingMs;
+
+    public CommitCycle(
+            SessionManager sessions,
+            LogReader inputReader,
+            WorkerSettings settings,
+            Scheduling scheduling,
+            Clock clock,
+            CommitListener listener) {
+        this.sessions = sessions;
+        this.inputReader = inputReader;
+        this.scheduling = scheduling;
+        intervalMs = settings.commitIntervalMs();
+        trace = new CommitTrace(clock, listener);
+        committer = new Committer(sessions, settings, scheduling, clock, listener, trace);
+        fetchPolicy = new FetchPolicy(intervalMs);
+        lastSealMs = scheduling.getNowMs();
+        commitAtMs = lastSealMs;
+        writerDeadlineMs = lastSealMs;
+        fetchAtMs = lastSealMs;
+    }
+
+    /** Returns the current session if a claim may name it, or null. */
+    public @Nullable Session getReadySession() {
+        return sessions.getReadySession();
+    }
+
+    /** Enlists a task of the current session in the next transaction. */
+    public void enlist(Participant task, long addedBytes) {
+        if (committer.getStagedTasks().isEmpty()) {
+            processingEndMs = scheduling.getNowMs();
+        }
+        committer.enlist(task, addedBytes);
+    }
+
+    /** Returns whether tasks must stop staging until the next transaction has started. */
+    public boolean isFull() {
+        return committer.isFull();
+    }
+
+    /** Notes that the acquisition of a task has begun. */
+    public void expectTask(int partition) {
+        arrivals.startAcquisition(partition, scheduling.getNowMs());
+        Session session = getReadySession();
+        if (session != null && session.getProducers().getSpareWriter() != null) {
+            session.getProducers().getSpareWriter().openConnections(partition);
+        }
+    }
+
+    /** Commits the input that waited for the acquisition of {@code task}, without waiting for the other tasks. */
+    public void markCaughtUp(int partition, Participant task) {
+        arrivals.finishAcquisition(partition);
+        if (committer.getStagedTasks().contains(task)) {
+            arrivals.addTask(task, scheduling.getNowMs());
+        }
+    }
+
+    /** Starts the next transaction without waiting for the commit interval. */
+    public void requestCommit() {
+        commitAtMs = Math.min(commitAtMs, scheduling.getNowMs());
+        writerDeadlineMs = commitAtMs;
+        resumeFetches();
+    }
+
+    /** Fetches the deferred input now, and returns to periodic fetches for the next commits. */
+    public void resumeFetches() {
+        fetchPolicy.suspendDeferral();
+        fetchNow();
+    }
+
+    /** Fetches the input that waits for the next commit, and returns whether the tasks have processed it. */
+    public boolean pollDeferredInput() {
+        resumeFetches();
+        return pollInput();
+    }
+
+    /** Returns the start of the oldest commit attempt since the last success or progress, or {@link Long#MAX_VALUE}. */
+    public long getStalledSinceMs() {
+        return committer.getStalledSinceMs();
+    }
+
+    /** Returns why the thread's work is not committed yet, or null if it has a session and no commit is pending. */
+    public @Nullable Stall getStall(long nowMs) {
+        return committer.getStall(nowMs);
+    }
+
+    /** Ends the stall of a thread that has lost all its tasks, and so has no commit that could end it. */
+    public void clearStall() {
+        committer.clearStall();
+    }
+
+    /** Precedes a step of all tasks. */
+    public void startStep() {
+        stepStartMs = scheduling.getNowMs();
+        hasProcessedInStep = false;
+        if (isFetchPending() && fetch.isDone()) {
+            state = State.PROCESSING;
+            fetchEndMs = stepStartMs;
+        }
+    }
+
+    /** Notes that a task has processed input in this step. */
+    public void recordProcessing() {
+        hasProcessedInStep = true;
+    }
+
+    public void finishStep() {
+        if (hasProcessedInStep) {
+            processingMs += scheduling.getNowMs() - stepStartMs;
+        } else if (state == State.PROCESSING) {
+            finishInput();
+            if (!fetchPolicy.permitsDeferral()) {
+                // A task may wait in pollDeferredInput.
+                scheduling.scheduleStep(0);
+            }
+        }
+    }
+
+    /** Finishes and starts transactions, or replaces the session. Returns whether tasks need another step. */
+    public boolean poll() {
+        boolean needsStep = committer.poll();
+        Session session = getReadySession();
+        if (session == null) {
+            preparation = null;
+            arrivals.getTasks().clear();
+            fetchNow();
+            return needsStep;
+        }
+        needsStep |= !arrivals.getTasks().isEmpty() && sealArrivals(session);
+        if (committer.hasRegularTransaction()) {
+            return needsStep;
+        }
+        if (state == State.AWAITING_WRITER && (isFull() || isWriterReady(session))) {
+            fetchNow();
+        }
+        if (!committer.getStagedTasks().isEmpty() && (isFull() || (isWriterReady(session) && pollInput()))) {
+            needsStep |= sealStagedTasks(session);
+        }
+        return needsStep;
+    }
+
+    /** Uses the spare producer, or else makes the next regular commit due. Returns whether it has sealed. */
+    private boolean sealArrivals(Session session) {
+        List<Participant> tasks = committer.selectSealable(arrivals.getTasks());
+        if (tasks.isEmpty() || !scheduling.hasReached(arrivals.getDeadlineMs(committer.getLastLatencyMs()))) {
+            return false;
+        }
+        if (session.getProducers().getSpareWriter() == null || !committer.pollSpareWriter()) {
+            commitAtMs = Math.min(commitAtMs, scheduling.getNowMs());
+            resumeFetches();
+            return false;
+        }
+        tasks.forEach(arrivals.getTasks()::remove);
+        committer.startTransaction(tasks, session, /* isSpare= */ true, /* writerWaitMs= */ 0);
+        return true;
+    }
+
+    /** Starts a regular transaction and the next cycle. Returns whether tasks need another step. */
+    private boolean sealStagedTasks(Session session) {
+        List<Participant> tasks = committer.selectSealable(committer.getStagedTasks());
+        if (tasks.isEmpty()) {
+            return false;
+        }
+        boolean wasFull = isFull();
+        long nowMs = scheduling.getNowMs();
+        long writerWaitMs = Math.max(0, nowMs - Math.max(commitAtMs, processingEndMs));
+        finishCycle(nowMs);
+        startCycle(nowMs);
+        if (!arrivals.getTasks().isEmpty()) {
+            tasks.forEach(arrivals.getTasks()::remove);
+        }
+        boolean hasStarted = committer.startTransaction(tasks, session, /* isSpare= */ false, writerWaitMs);
+        // A task that waits for its seal has resumed the fetches.
+        return wasFull || !hasStarted || !isDeferred;
+    }
+
+    private void finishCycle(long nowMs) {
+        fetchPolicy.recordCycle(nowMs - lastSealMs, processingMs);
+        trace.recordPhase(CommitPhase.WAIT_FOR_FETCH, nowMs - lastSealMs);
+        if (!isDeferred) {
+            trace.recordPhase(CommitPhase.PROCESS, processingMs);
+        }
+        processingMs = 0;
+        lastSealMs = nowMs;
+        preparation = null;
+    }
+
+    private void startCycle(long nowMs) {
+        boolean isLate = isDeferred && nowMs - commitAtMs > FetchPolicy.MAX_DELAY_MS;
+        // The commit of a full buffer must not postpone a fetch that is still scheduled.
+        isDeferred = nowMs >= fetchAtMs && fetchPolicy.permitsDeferral();
+        commitAtMs = isDeferred ? Clock.computeNextTickMs(nowMs, intervalMs) : nowMs + intervalMs;
+        writerDeadlineMs = commitAtMs + MAX_WRITER_WAIT_MS;
+        if (!isDeferred) {
+            state = State.SEALING;
+        } else if (isLate) {
+            scheduleFetch(State.AWAITING_WRITER, writerDeadlineMs);
+        } else {
+            scheduleFetch(State.FETCHING, commitAtMs);
+        }
+    }
+
+    private boolean isWriterReady(Session session) {
+        if (!scheduling.hasReached(commitAtMs)) {
+            return false;
+        }
+        if (preparation == null) {
+            preparation = session.getProducers().getNextWriter().prepareCommit();
+            if (!preparation.isDone()) {
+                var unused = scheduling.watch(preparation);
+            }
+        }
+        return preparation.isDone() || scheduling.hasReached(writerDeadlineMs);
+    }
+
+    /** Returns whether no deferred input is left, or one commit interval has passed in the wait for it. */
+    private boolean pollInput() {
+        if (state != State.SEALING && scheduling.hasReached(fetchAtMs + intervalMs)) {
+            // A silent broker must not delay every commit.
+            fetchPolicy.suspendDeferral();
+            fetchEndMs = isFetchPending() ? scheduling.getNowMs() : fetchEndMs;
+            finishInput();
+        }
+        return state == State.SEALING;
+    }
+
+    private void finishInput() {
+        state = State.SEALING;
+        processingEndMs = scheduling.getNowMs();
+        trace.recordPhase(CommitPhase.FETCH, Math.max(0, fetchEndMs - fetchAtMs));
+        trace.recordPhase(CommitPhase.PROCESS, processingEndMs - fetchEndMs);
+    }
+
+    private boolean isFetchPending() {
+        return state == State.AWAITING_WRITER || state == State.FETCHING;
+    }
+
+    private void fetchNow() {
+        if (state != State.SEALING && scheduling.getNowMs() < fetchAtMs) {
+            scheduleFetch(State.FETCHING, scheduling.getNowMs());
+        }
+    }
+
+    private void scheduleFetch(State nextState, long timeMs) {
+        state = nextState;
+        fetchAtMs = timeMs;
+        fetch = scheduling.watch(inputReader.deferFetches(timeMs - scheduling.getNowMs()));
+    }
+
+    @Override
+    public void close() {
+        Session session = sessions.getSession();
+        if (session != null) {
+            session.end("the worker stopped");
+        }
+    }
+}

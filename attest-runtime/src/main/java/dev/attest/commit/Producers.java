@@ -1,0 +1,67 @@
+package dev.attest.commit;
+
+import dev.attest.log.Log;
+import dev.attest.log.TransactionWriter;
+import dev.attest.runtime.Scheduling;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactional producers that one session ID names. Two are used in turn, so that one commits while the
+ * coordinator completes the other's transaction. A third is a spare ({@code journal/commit-cycle.md}).
+ */
+final class Producers {
+    static final int FULL_COUNT = TransactionWriter.MAX_TURN_COUNT + 1;
+
+    private final UUID sessionId;
+    private final List<CompletableFuture<TransactionWriter>> writers;
+    private final CompletableFuture<Void> initialization;
+    private int turnIndex;
+
+    Producers(UUID sessionId, Log log, Scheduling scheduling) {
+        this.sessionId = sessionId;
+        writers = log.openWriters(sessionId);
+        initialization = scheduling.watch(CompletableFuture.allOf(writers.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    UUID getSessionId() {
+        return sessionId;
+    }
+
+    int getCount() {
+        return writers.size();
+    }
+
+    /** Returns whether all are initialized. An initialization after a fence would undo the fence. */
+    boolean isReady() {
+        return initialization.isDone() && !initialization.isCompletedExceptionally();
+    }
+
+    /** Returns why the initialization failed, or null. */
+    @Nullable
+    String getFailure() {
+        return initialization.isCompletedExceptionally() ? Scheduling.describeFailure(initialization) : null;
+    }
+
+    /** Returns the writer of the next regular transaction. */
+    TransactionWriter getNextWriter() {
+        return writers.get(turnIndex).join();
+    }
+
+    void advanceTurn() {
+        turnIndex = (turnIndex + 1) % Math.min(writers.size(), TransactionWriter.MAX_TURN_COUNT);
+    }
+
+    @Nullable
+    TransactionWriter getSpareWriter() {
+        return writers.size() == FULL_COUNT ? writers.get(FULL_COUNT - 1).join() : null;
+    }
+
+    void close() {
+        for (CompletableFuture<TransactionWriter> writer : writers) {
+            var unused = writer.thenAccept(TransactionWriter::close);
+        }
+    }
+}

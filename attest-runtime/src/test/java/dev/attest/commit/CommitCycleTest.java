@@ -1,0 +1,123 @@
+package dev.attest.commit;
+
+import static dev.attest.commit.FakeThread.INTERVAL_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.commit.FakeThread.Seal;
+import dev.attest.store.FeatureLevel;
+import org.junit.jupiter.api.Test;
+
+class CommitCycleTest {
+    private final FakeThread thread = new FakeThread();
+    private final CommitCycle cycle = thread.cycle;
+
+    @Test
+    void slowBrokersGetOneFetchPerCommitWhenTheOnlyWriterIsReady() {
+        thread.level = FeatureLevel.LEVEL_1;
+        thread.replicationMs = 60;
+        thread.fetchLatencyMs = 40;
+        thread.runSteps(10_000);
+        assertThat(thread.runSteps(3_410)).hasSize(10).containsOnly(new Seal(341, 1, 1, false));
+        assertThat(thread.writers).hasSize(1);
+    }
+
+    @Test
+    void twoWritersInTurnHalveThePeriod() {
+        thread.replicationMs = 60;
+        thread.fetchLatencyMs = 40;
+        thread.runSteps(10_000);
+        assertThat(thread.runSteps(3_410)).hasSize(20).allSatisfy(seal -> {
+            assertThat(seal.periodMs()).isBetween(161L, 180L);
+            assertThat(seal).isEqualTo(new Seal(seal.periodMs(), 1, 1, false));
+        });
+    }
+
+    @Test
+    void commitsReturnToTheirIntervalWhenTheBrokersRecover() {
+        thread.replicationMs = 60;
+        thread.runSteps(10_000);
+        thread.replicationMs = 2;
+        thread.runSteps(300);
+        assertThat(thread.runSteps(1_000)).hasSize(10).containsOnly(new Seal(INTERVAL_MS, 1, 1, false));
+    }
+
+    @Test
+    void silentCoordinatorStopsNeitherFetchesNorSeals() {
+        thread.runSteps(10_000);
+        thread.isPreparationBlocked = true;
+        assertThat(thread.runSteps(3_000)).hasSizeGreaterThanOrEqualTo(5).allSatisfy(seal -> {
+            assertThat(seal.periodMs()).isLessThan(2 * INTERVAL_MS + CommitCycle.MAX_WRITER_WAIT_MS);
+            assertThat(seal.fetchCount()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void inputIsProcessedAfterAnIdleStepThatStartedAfterTheResponse() {
+        runUntilDeferred();
+        assertThat(cycle.pollDeferredInput()).isFalse();
+        assertThat(thread.fetchAtMs).isEqualTo(thread.nowMs);
+        cycle.startStep();
+        thread.fetch.complete(null);
+        cycle.finishStep();
+        assertThat(cycle.pollDeferredInput()).isFalse();
+        cycle.startStep();
+        cycle.recordProcessing();
+        cycle.finishStep();
+        assertThat(cycle.pollDeferredInput()).isFalse();
+        cycle.startStep();
+        cycle.finishStep();
+        assertThat(cycle.pollDeferredInput()).isTrue();
+        thread.runUntilSeal();
+        assertThat(thread.runUntilSeal().fetchCount()).isZero();
+    }
+
+    @Test
+    void waitForTheInputIsTracedAndDoesNotLengthenThePeriod() {
+        runUntilDeferred();
+        thread.processingMs = 8;
+        thread.runUntilSeal();
+        assertThat(thread.runSteps(2_000)).hasSize(20).containsOnly(new Seal(INTERVAL_MS, 9, 1, false));
+        assertThat(thread.phasesMs)
+                .containsEntry(CommitPhase.WAIT_FOR_FETCH, INTERVAL_MS)
+                .containsEntry(CommitPhase.FETCH, 2L)
+                .containsEntry(CommitPhase.PROCESS, 9L)
+                .containsEntry(CommitPhase.WAIT_FOR_WRITER, 0L);
+    }
+
+    @Test
+    void silentBrokerDelaysOneCommitByOneInterval() {
+        runUntilDeferred();
+        thread.fetchLatencyMs = 60_000;
+        cycle.enlist(thread, 1);
+        long fetchAtMs = thread.fetchAtMs;
+        thread.runUntilSeal();
+        assertThat(thread.nowMs - 1).isEqualTo(fetchAtMs + INTERVAL_MS);
+        assertThat(thread.fetchAtMs).isEqualTo(fetchAtMs);
+    }
+
+    @Test
+    void busyThreadReturnsToPeriodicFetchesUntilItsLoadFalls() {
+        runUntilDeferred();
+        thread.processingMs = 20;
+        thread.runSteps(2_000);
+        assertThat(thread.runSteps(10_000)).isNotEmpty().allMatch(seal -> seal.fetchCount() == 0);
+        thread.processingMs = 0;
+        runUntilDeferred();
+    }
+
+    @Test
+    void commitOfAFullBufferDoesNotPostponeTheFetch() {
+        runUntilDeferred();
+        long fetchAtMs = thread.fetchAtMs;
+        while (thread.nowMs + 10 < fetchAtMs) {
+            cycle.enlist(thread, 1 << 20);
+            assertThat(thread.runSteps(10)).hasSize(1);
+        }
+        assertThat(thread.fetchAtMs).isEqualTo(fetchAtMs);
+    }
+
+    private void runUntilDeferred() {
+        thread.runSteps(2_000);
+        assertThat(thread.runUntilSeal().fetchCount()).isEqualTo(1);
+    }
+}
