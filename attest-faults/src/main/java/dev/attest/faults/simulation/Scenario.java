@@ -41,11 +41,14 @@ record Scenario(
         @Nullable LogDamage logDamage) {
     static final int MAX_WORKER_COUNT = 6;
 
-    static Scenario draw(Scheduler scheduler) {
-        return draw(scheduler, scheduler.drawChance(0.15) ? scheduler.drawElement(List.of(LogDamage.values())) : null);
+    static Scenario draw(Scheduler scheduler, int minTaskCount) {
+        return draw(
+                scheduler,
+                scheduler.drawChance(0.15) ? scheduler.drawElement(List.of(LogDamage.values())) : null,
+                minTaskCount);
     }
 
-    static Scenario draw(Scheduler scheduler, @Nullable LogDamage logDamage) {
+    static Scenario draw(Scheduler scheduler, @Nullable LogDamage logDamage, int minTaskCount) {
         SplittableRandom random = scheduler.getRandom();
         int workerCount = random.nextInt(1, 5);
         double faultProbability = random.nextDouble(0.1, 0.9);
@@ -54,7 +57,7 @@ record Scenario(
                 .filter(fault -> logDamage == null || fault.keepsEvidence())
                 .toList();
         return new Scenario(
-                random.nextInt(1, scheduler.drawChance(0.05) ? 25 : 7),
+                Math.max(minTaskCount, random.nextInt(1, scheduler.drawChance(0.05) ? 25 : 7)),
                 workerCount,
                 random.nextInt(3),
                 drawSettings(scheduler, logDamage == null ? random.nextInt(3) : workerCount - 1),

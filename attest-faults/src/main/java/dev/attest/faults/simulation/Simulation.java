@@ -83,8 +83,14 @@ public final class Simulation {
 
     /** Unless {@code damage} is null, it replaces the seed's choice. */
     Simulation(long seed, @Nullable LogDamage damage, @Nullable Consumer<String> trace) {
+        this(seed, damage, 1, trace);
+    }
+
+    Simulation(long seed, @Nullable LogDamage damage, int minTaskCount, @Nullable Consumer<String> trace) {
         scheduler = new Scheduler(seed);
-        scenario = damage == null ? Scenario.draw(scheduler) : Scenario.draw(scheduler, damage);
+        scenario = damage == null
+                ? Scenario.draw(scheduler, minTaskCount)
+                : Scenario.draw(scheduler, damage, minTaskCount);
         recorder = new Recorder(scheduler, coverage, trace);
         Workload workload = scheduler.drawChance(0.6) ? new PaymentsWorkload(scheduler) : new OrdersWorkload(scheduler);
         environment = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder);

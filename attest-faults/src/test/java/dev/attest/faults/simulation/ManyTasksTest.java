@@ -6,6 +6,8 @@ import dev.attest.faults.simulation.history.Event;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With this many tasks, a loop steps an idle one about once a second, so a missing wakeup exceeds each limit here. */
 class ManyTasksTest extends LoadedFleetTestBase {
@@ -26,6 +28,12 @@ class ManyTasksTest extends LoadedFleetTestBase {
         assertThat(countEvents(Event.Verified.class, this::destroyWorker, 1_400))
                 .as("failovers, after a failure timeout of 1,000 ms")
                 .isEqualTo(MANY_TASK_COUNT / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {410_004, 410_028})
+    void promisesHoldAndIdleWorkersSleepWithNinetyOneTasks(long seed) {
+        assertThat(new Simulation(seed, null, 91, null).run().getCounts()).containsKey("final rebuild");
     }
 
     /** Returns the number of events of {@code type} within {@code durationMs} of an action on idle workers. */
