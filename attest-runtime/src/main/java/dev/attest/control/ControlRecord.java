@@ -42,7 +42,7 @@ public sealed interface ControlRecord {
     record Halt(int partition, String reason) implements ControlRecord {}
 
     /**
-     * An operator's decision on one record; a task's latest one counts. It needs feature level 2.
+     * A decision on one record; a task's latest one counts. It needs feature level 2.
      *
      * @param topicId the ID of the record's topic, so that the decision does not apply to a recreated one
      */
@@ -50,7 +50,9 @@ public sealed interface ControlRecord {
         public enum Action {
             RETRY,
             SKIP,
-            DEAD_LETTER
+            DEAD_LETTER,
+            /** Written by a worker whose call for the record has timed out. */
+            HOLD
         }
     }
 

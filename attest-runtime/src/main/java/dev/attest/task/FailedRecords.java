@@ -3,6 +3,7 @@ package dev.attest.task;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.Logged;
 import dev.attest.log.LogDescription;
+import dev.attest.program.CallTimeoutException;
 import dev.attest.program.Execution;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
@@ -35,6 +36,8 @@ final class FailedRecords implements FailurePolicy {
     private @Nullable ProcessingException failure;
     private @Nullable Logged<RecordDecision> decision;
     private @Nullable Removal removal;
+    private @Nullable RecordId heldRecord;
+    private @Nullable CallTimeoutException timeout;
     private long firstFailureMs;
     private long nextAttemptMs;
 
@@ -52,7 +55,10 @@ final class FailedRecords implements FailurePolicy {
     /** Precedes each execution. */
     void prepareExecution() {
         decision = context.ownership().control().getTask(partition).decision();
-        removal = decision == null ? null : toRemoval(decision.value());
+        RecordDecision decided = decision != null && isForCurrentTopic(decision.value()) ? decision.value() : null;
+        removal = decided == null ? null : toRemoval(decided);
+        heldRecord = decided != null && decided.action() == RecordDecision.Action.HOLD ? decided.record() : null;
+        timeout = null;
         RecordId failed = findRecordToRemove();
         if (failure != null
                 && failed != null
@@ -64,14 +70,15 @@ final class FailedRecords implements FailurePolicy {
         nextAttemptMs = Long.MIN_VALUE;
     }
 
-    private @Nullable Removal toRemoval(RecordDecision decided) {
+    private boolean isForCurrentTopic(RecordDecision decided) {
         LogDescription.Topic topic =
                 context.monitor().getDescription().topics().get(decided.record().source());
-        if (topic != null && !topic.id().equals(decided.topicId())) {
-            return null;
-        }
+        return topic == null || topic.id().equals(decided.topicId());
+    }
+
+    private static @Nullable Removal toRemoval(RecordDecision decided) {
         return switch (decided.action()) {
-            case RETRY -> null;
+            case RETRY, HOLD -> null;
             case SKIP -> new Removal(decided.record(), Outcome.SKIPPED, "skipped by an operator");
             case DEAD_LETTER -> new Removal(decided.record(), Outcome.DEAD_LETTERED, "dead-lettered by an operator");
         };
@@ -103,7 +110,9 @@ final class FailedRecords implements FailurePolicy {
 
     /** Returns whether the task may process its next slice. */
     boolean pollAttempt(Scheduling scheduling) {
-        return !isRemovalUncommitted && (failure == null || scheduling.hasReached(nextAttemptMs));
+        return !isRemovalUncommitted
+                && (timeout == null || timeout.hasCallEnded())
+                && (failure == null || scheduling.hasReached(nextAttemptMs));
     }
 
     /** Returns whether an operator has decided on a record since the latest execution began. */
@@ -121,6 +130,7 @@ final class FailedRecords implements FailurePolicy {
             LOGGER.warn("Task {} retries with backoff", partition, latest);
         }
         failure = latest;
+        timeout = latest.getCause() instanceof CallTimeoutException cause ? cause : null;
         context.listener().onRecordFailure(partition);
         nextAttemptMs = nowMs + Math.max(MIN_BACKOFF_MS, Math.min(MAX_BACKOFF_MS, (nowMs - firstFailureMs) / 2));
         if (!wasLastAttempt) {
@@ -145,6 +155,11 @@ final class FailedRecords implements FailurePolicy {
     @Override
     public @Nullable Removal getRemoval() {
         return removal;
+    }
+
+    @Override
+    public @Nullable RecordId getHeldRecord() {
+        return heldRecord;
     }
 
     @Override

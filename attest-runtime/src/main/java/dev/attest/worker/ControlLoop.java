@@ -121,6 +121,10 @@ final class ControlLoop extends Loop {
         return queries;
     }
 
+    AbandonedCalls createAbandonedCalls() {
+        return new AbandonedCalls(context, dispatcher, this);
+    }
+
     WorkerId getWorkerId() {
         return context.ownership().worker();
     }

@@ -45,6 +45,10 @@ public final class Worker {
         return actors;
     }
 
+    AbandonedCalls createAbandonedCalls() {
+        return control.createAbandonedCalls();
+    }
+
     /** Starts to hand the tasks over. */
     public void requestStop() {
         control.requestStop();

@@ -22,6 +22,7 @@ import dev.attest.payments.Payments;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +40,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.core.ThrowingRunnable;
@@ -45,6 +49,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator resolves failed records with {@code attest recover}, while the worker keeps running. */
 class FailedRecordIT {
@@ -58,6 +64,8 @@ class FailedRecordIT {
     private final Set<String> failingValues = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> firstAttemptNanos = new ConcurrentHashMap<>();
     private final CountDownLatch hangEnd = new CountDownLatch(1);
+    private final AtomicInteger hangCount = new AtomicInteger();
+    private long progressTimeoutMs = 10_000;
     private String applicationId;
 
     @BeforeAll
@@ -158,6 +166,47 @@ class FailedRecordIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"hang", "spin", "loop", "timer"})
+    void callThatNeverReturnsBlocksOnlyItsTaskAndNoLaterOwner(String value) {
+        createTopics("endless-" + value);
+        progressTimeoutMs = 3_000;
+        try {
+            try (RunningWorker unused = startWorker(createBuilder().build())) {
+                sendValues(0, "first", value, "last");
+                waitUntil(() -> assertThat(hangCount).hasValue(value.equals("loop") ? 2 : 1));
+                waitForFailure("an earlier call timed out");
+                sendValues(1, "other task");
+                waitUntil(() -> assertThat(readValues("output")).contains("first", "other task"));
+            }
+            hangCount.set(0);
+            try (RunningWorker unused = startWorker(createBuilder().build())) {
+                sendValues(1, "next owner");
+                waitUntil(() -> assertThat(readValues("output")).contains("next owner"));
+                waitForFailure("an earlier call timed out");
+                runAttest(0, "recover", "skip", "--partition=0");
+                waitUntil(() -> assertThat(readValues("output"))
+                        .filteredOn(result -> !result.equals("timer"))
+                        .containsExactlyInAnyOrder("first", "other task", "next owner", "last"));
+                assertThat(hangCount).hasValue(0);
+            }
+        } finally {
+            hangEnd.countDown();
+        }
+    }
+
+    @Test
+    void abandonedCallThatReturnsHasNoEffectAndIsRetried() {
+        createTopics("late");
+        progressTimeoutMs = 3_000;
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(0, "first", "hang", "last");
+            waitForFailure("an earlier call timed out");
+            hangEnd.countDown();
+            waitUntil(() -> assertThat(readValues("output")).containsExactly("first", "hang", "last"));
+        }
+    }
+
     @Test
     void skippedAndUndecodablePaymentsAreRejected() {
         createTopics("payments");
@@ -182,6 +231,56 @@ class FailedRecordIT {
         }
     }
 
+    @Test
+    void paymentWith30MillionHeadersGetsOneRejectedResult() {
+        createTopics("headers");
+        try (var producer = createProducer()) {
+            var unused = producer.send(new ProducerRecord<>(
+                    "headers-input", 0, "key", "{}", Collections.<Header>nCopies(30_000_000, new RecordHeader("", (byte
+                                    [])
+                            null))));
+        }
+        sendValues(0, " ".repeat(20 << 20), "{\"payment_id\":\"a\",\"amount_minor\":1,\"currency\":\"EUR\"}");
+        try (RunningWorker unused =
+                startWorker(Payments.createApplication("headers-input", "headers-output", Duration.ofDays(7)))) {
+            waitUntil(() -> assertThat(readValues("output"))
+                    .satisfiesExactly(
+                            result -> assertThat(result).contains("rejected", "60000014 bytes"),
+                            result -> assertThat(result).contains("rejected", "bytes"),
+                            result -> assertThat(result).contains("accepted")));
+        }
+        sendValues(0, " ".repeat(20 << 20), "null");
+        runAttest(0, "recover", "skip", "--partition=0", "--topic=headers-input", "--offset=3");
+        try (RunningWorker unused =
+                startWorker(Payments.createApplication("headers-input", "headers-output", Duration.ofDays(7)))) {
+            waitUntil(() -> assertThat(readValues("output")).hasSize(5));
+            assertThat(readValues("output").get(3)).contains("rejected", "skipped by an operator");
+            assertThat(readValues("output").get(4)).contains("\"offset\":4}");
+        }
+    }
+
+    @Test
+    void inputTimestampThatTheOutputRefusesFailsOnlyItsRecord() {
+        createTopics("future");
+        String key = "message.timestamp.after.max.ms";
+        setTopicConfig("input", key, Long.MAX_VALUE);
+        try (var producer = createProducer()) {
+            var unused = producer.send(
+                    new ProducerRecord<>("future-input", 0, System.currentTimeMillis() + 86_400_000, "key", "{}"));
+        }
+        Stream.of("input", "output").forEach(suffix -> setTopicConfig(suffix, key, 3_600_000));
+        sendValues(1, "{}");
+        try (RunningWorker unused =
+                startWorker(Payments.createApplication("future-input", "future-output", Duration.ofDays(7)))) {
+            waitForFailure("offset 0:");
+            waitUntil(() -> assertThat(readValues("output")).hasSize(1));
+            runAttest(0, "recover", "skip", "--partition=0");
+            waitUntil(() -> assertThat(readValues("output"))
+                    .hasSize(2)
+                    .anyMatch(result -> result.contains("skipped by an operator")));
+        }
+    }
+
     /** Forwards each value, and sets a timer that is due at once. */
     private ApplicationBuilder createBuilder() {
         Topic<String, String> input = Topic.of(applicationId + "-input", Serdes.String(), Serdes.String());
@@ -189,7 +288,13 @@ class FailedRecordIT {
         TimerSpec<String> timers = TimerSpec.of("reminders", Serdes.String());
         return Application.builder()
                 .addOutput(output)
-                .addTimers(timers, task -> (value, timeMs) -> failIfListed("timer of " + value))
+                .addTimers(timers, task -> (value, timeMs) -> {
+                    failIfListed("timer of " + value);
+                    if (value.equals("time")) {
+                        hangCount.incrementAndGet();
+                        hangEnd.await();
+                    }
+                })
                 .addInput(input, task -> record -> {
                     String value = record.requireValue();
                     task.getOutput(output).emit(record.getKey(), value);
@@ -198,6 +303,15 @@ class FailedRecordIT {
                     long firstNanos = firstAttemptNanos.computeIfAbsent(value, unused -> System.nanoTime());
                     if (value.equals("brief") && System.nanoTime() - firstNanos < TimeUnit.SECONDS.toNanos(1)) {
                         throw new IllegalStateException("the service restarts");
+                    }
+                    if (Set.of("hang", "spin", "loop").contains(value)) {
+                        hangCount.incrementAndGet();
+                    }
+                    while (value.equals("spin") && hangEnd.getCount() > 0) {
+                        Thread.onSpinWait();
+                    }
+                    while (value.equals("loop") && hangEnd.getCount() > 0) {
+                        task.getTimers(timers).schedule(value, 0);
                     }
                     if (value.equals("hang")) {
                         hangEnd.await();
@@ -217,8 +331,12 @@ class FailedRecordIT {
     }
 
     private void setOutputLimit(int limitBytes) {
-        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, applicationId + "-output");
-        ConfigEntry limit = new ConfigEntry("max.message.bytes", Integer.toString(limitBytes));
+        setTopicConfig("output", "max.message.bytes", limitBytes);
+    }
+
+    private void setTopicConfig(String suffix, String key, long value) {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, applicationId + "-" + suffix);
+        ConfigEntry limit = new ConfigEntry(key, Long.toString(value));
         ClusterAdmin.getResult(cluster.getAdmin()
                 .incrementalAlterConfigs(Map.of(topic, List.of(new AlterConfigOp(limit, AlterConfigOp.OpType.SET))))
                 .all());
@@ -237,6 +355,8 @@ class FailedRecordIT {
                 cluster.getBootstrapServers(),
                 "application.id",
                 applicationId,
+                "progress.timeout.ms",
+                progressTimeoutMs,
                 "state.dir",
                 directory.resolve("state")));
         WorkerMetrics metrics = new WorkerMetrics(registry);
@@ -264,7 +384,7 @@ class FailedRecordIT {
                 .requireExitCode(expectedExitCode);
     }
 
-    private void sendValues(int partition, String... values) {
+    private KafkaProducer<String, String> createProducer() {
         Map<String, Object> settings = Map.of(
                 "bootstrap.servers",
                 cluster.getBootstrapServers(),
@@ -274,7 +394,11 @@ class FailedRecordIT {
                 100 << 20,
                 "buffer.memory",
                 100 << 20);
-        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+        return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    }
+
+    private void sendValues(int partition, String... values) {
+        try (var producer = createProducer()) {
             for (String value : values) {
                 var unused = producer.send(new ProducerRecord<>(applicationId + "-input", partition, "key", value));
             }
