@@ -50,5 +50,20 @@ The first design kept one such removal and livelocked on paper with two bad reco
 removal of the first. A task now commits after each removal before it goes on.
 
 An operator's decision applies before the Serde runs, so it also works for a record that hangs or ends the process. It names
-the topic ID, so that it cannot skip a record of a recreated topic. A hanging call is reported but not interrupted: an
-interrupt closes the store's file channels.
+the topic ID, so that it cannot skip a record of a recreated topic.
+
+## Calls that never return
+
+A hanging call blocked every task of its thread, and then those of each next owner.
+
+| Option | Finding |
+| --- | --- |
+| Interrupt the thread | Closes the store's file channels, and ends neither a loop nor a socket read |
+| Exit, and remember the record | The record still takes down a worker, and a user's own JVM |
+| Call user code on a second thread | Two context switches for each slice |
+| Give the loop to a new thread (chosen) | One volatile read for each store access and call; not measured |
+
+The control thread sets a flag and then takes the hanging thread's stack. If that is in user code, the thread must pass the flag
+before it reaches the runtime again. The timeout is twice the progress timeout, so that a hang which is local to one worker
+is first cured by the move. A hold on the control topic then protects later owners, and restarts. An endless loop that uses a
+store ends at its next access, and looks like a slow call that has returned, so a record is retried only once.

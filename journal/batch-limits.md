@@ -33,8 +33,9 @@ difference is within the noise.
 | 20 | 64, 62, 61 | 49, 63, 60 |
 | 2,000 | 65, 64, 48 | 68, 48, 60 |
 
-Not bounded: the native window of zstd (up to 128 MiB for each open batch), and batches of formats 0 and 1, which a
-supported broker no longer accepts.
+The native window of zstd is touched only as far as the content goes. Refusing large windows would refuse every batch of a
+producer at level 20 to 22, so a batch is reopened with a window limit of 8 MiB once it has given 32 MiB. The bound is for each
+open batch. Kafka's classes decompress a batch of format 0 or 1 at once, so its size is measured first.
 
 ## Codecs without a temporary directory
 

@@ -17,6 +17,12 @@ removed epoch 1 and went on: 50 payments got no result, and nothing halted.
 Epochs never decrease along a log. If compaction removed the epoch, the first batch from that offset on has a later epoch
 and starts at or after the position. Anything else is another history. The result holds for one leader epoch only.
 
+## Gaps
+
+An input that was compacted during a downtime, and then set back to `delete`, lost 990 of 1,000 payments in silence. Without
+compaction every offset has a record, so batch headers show the loss. Moving past one gap at a time would need a halt for each,
+so `move-input` commits an offset up to which gaps are accepted.
+
 ## What remains
 
 If the other history is itself compacted from that offset to the end of its epoch before the task returns, the log looks

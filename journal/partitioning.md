@@ -30,7 +30,8 @@ a producer can only have learned of a partition from one of them.
 The evidence is the set of hashes that agree with every key that got state, so it can only shrink, and it is kept under a
 named partitioner and under `any` too. Removing the option later is therefore safe. Imported rows pass through the same
 call, which also covers merchants that have IDs but no total. State from before the check is scanned once, in slices; only
-new keys wait for that scan. It reads the totals, so it misses merchants of which version 1 imported only IDs.
+new keys wait for that scan. The first scan read only the totals, and missed merchants of which version 1 imported only IDs: 736 of
+1,000 retries passed. It now also reads the key dictionaries of the set's runs, and their entries only where a dictionary is full.
 
 Learning from the first keys and scanning only before a halt would have been cheaper, but the task would be reported as
 checked while some of its keys disagree.
@@ -39,3 +40,4 @@ checked while some of its keys disagree.
 
 A count in each task's commit record was the first plan. But a task that has not committed yet would take the new count, and
 two tasks can write the same key. The count that the application first pinned for the topic's ID is the same for all.
+The loss of the control topic then moved 677 of 1,000 merchants, so each task also commits the count that it uses.

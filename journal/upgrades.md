@@ -26,7 +26,11 @@ Old workers write no member record. New ones write it for them, from every claim
 | It runs; old workers carry the store unchanged | A store that derives from an old input is stale when the task returns |
 | It runs, and its writes to the store are discarded | Its results are wrong: a count stays 1 |
 | The side with the majority runs | Keeps half the capacity, but a partial rollout changes the state |
-| **It runs no task** | Always right. A rolling deployment concentrates the tasks on the last old workers |
+| It runs no task until all have the addition | Always right, and the first choice. But the last of 160 old workers would carry 2,048 tasks, and a waiting worker failed its readiness check, which stops a rollout |
+| It runs, and each task empties the store when it returns to an old worker | Full capacity, but a crash would lose timers and counts |
+| It runs, and does not read an added input yet | Built and dropped: after a restart of all workers, the new code processed the backlog for 2 s without its new input |
+
+The choice depends on the change. An output carries no state, so it needs no agreement. A store, an input or a partitioner takes effect with a majority of at least two, which keeps half the capacity. The partitioner joined the definition after a `crc32` canary rejected 362 valid payments. A removal still needs all workers, or a few old ones that are started by mistake would empty a store.
 
 A longer window is different: it needs no new code, so all workers apply the longest at once. The first design made it wait too, and would have counted a retry twice that the operator had just asked to remember.
 
