@@ -22,6 +22,11 @@ spec:
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: { app: payments }
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: { app: payments }
@@ -34,16 +39,25 @@ spec:
             - --config=/etc/attest/worker.properties
             - --state-directory=/var/lib/attest/state
             - --name=$(POD_NAME)
+            - --zone=$(ZONE)
+            - --peer-port=7400
             - --http-host=0.0.0.0
             - --http-port=9404
           env:
             - name: POD_NAME
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            # Kubernetes 1.35 and later copy this label from the node. Otherwise it is empty:
+            # run one StatefulSet per zone, each with a nodeSelector and a fixed value here.
+            - name: ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             - name: ATTEST_CACHE_DIRECTORY
               value: /var/lib/attest/cache
           ports:
             - { name: http, containerPort: 9404 }
+            # A NetworkPolicy must allow this port between the workers, and a service mesh must skip it.
+            - { name: peer, containerPort: 7400 }
           startupProbe:
             httpGet: { path: /live, port: http }
             periodSeconds: 2
@@ -54,8 +68,8 @@ spec:
             httpGet: { path: /ready, port: http }
           resources:
             # The limit includes the page cache, which speeds up reads of state.
-            requests: { cpu: "1", memory: 3Gi }
-            limits: { memory: 3Gi }
+            requests: { cpu: "1", memory: 4Gi }
+            limits: { memory: 4Gi }
           volumeMounts:
             - { name: state, mountPath: /var/lib/attest }
             - { name: config, mountPath: /etc/attest, readOnly: true }
@@ -79,3 +93,13 @@ spec:
   selector: { app: payments }
   ports:
     - { name: http, port: 9404 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: payments
+spec:
+  # A task has two copies, so an eviction of two workers at once could take both.
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: payments }

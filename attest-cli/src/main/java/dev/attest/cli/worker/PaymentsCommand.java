@@ -31,6 +31,7 @@ public final class PaymentsCommand implements Callable<Integer> {
     private static final String STANDBY_REPLICAS = "--standby-replicas";
     private static final String NAME = "--name";
     private static final String ZONE = "--zone";
+    private static final String PEER_PORT = "--peer-port";
     private static final String QUERY_PORT = "--query-port";
     private static final String QUERY_HOST = "--query-host";
 
@@ -62,6 +63,13 @@ public final class PaymentsCommand implements Callable<Integer> {
     @Option(names = ZONE, paramLabel = "ZONE", description = "The worker's failure domain.")
     @Nullable
     String zone;
+
+    @Option(
+            names = PEER_PORT,
+            paramLabel = "PORT",
+            description = "The port for other workers, or -1 for none. Default: any free port.")
+    @Nullable
+    Integer peerPort;
 
     @Mixin
     HttpOptions http = new HttpOptions();
@@ -110,6 +118,7 @@ public final class PaymentsCommand implements Callable<Integer> {
             case STANDBY_REPLICAS -> standbyCount = Integer.valueOf(value);
             case NAME -> workerName = value;
             case ZONE -> zone = value;
+            case PEER_PORT -> peerPort = Integer.valueOf(value);
             case QUERY_PORT -> queryPort = Integer.valueOf(value);
             case QUERY_HOST -> queryHost = value;
             default -> {
@@ -155,6 +164,7 @@ public final class PaymentsCommand implements Callable<Integer> {
         ConnectionOptions.overrideSetting(settings, AttestConfig.NUM_STANDBY_REPLICAS, standbyCount);
         ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_NAME, workerName);
         ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_ZONE, zone);
+        ConnectionOptions.overrideSetting(settings, AttestConfig.PEER_PORT, peerPort);
         if (!settings.containsKey(AttestConfig.STATE_DIR)) {
             throw new ConfigurationException("--state-directory is required");
         }

@@ -31,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,9 @@ class ChaosIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
+    @AutoClose
+    PeerProxy peerProxy;
+
     @Test
     void recordedHistoryKeepsEveryPromise() throws Exception {
         System.out.println("Seed " + SEED + "; a failure keeps the logs in " + directory);
@@ -70,9 +74,14 @@ class ChaosIT {
             // A partition's share of a transaction then takes several requests.
             job.setProperty("producer.batch.size", 4 << 10);
             job.setProperty("progress.timeout.ms", PROGRESS_TIMEOUT_MS);
-            List<ChildProcess> workers = Stream.generate(() -> job.startLibraryWorker(HangingPayments.class))
-                    .limit(WORKER_COUNT)
-                    .toList();
+            List<ChildProcess> workers = new ArrayList<>();
+            while (workers.size() < WORKER_COUNT) {
+                if (workers.size() == WORKER_COUNT - 1) {
+                    peerProxy = new PeerProxy(job);
+                    peerProxy.startRandomFaults(new Random(SEED));
+                }
+                workers.add(job.startLibraryWorker(HangingPayments.class));
+            }
             job.waitForRunningTasks(status -> status.workers().size() == WORKER_COUNT);
 
             ClientHistory history;

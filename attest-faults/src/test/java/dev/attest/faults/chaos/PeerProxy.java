@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
 import org.apache.kafka.common.utils.Utils;
 
 /** Forwards the connections to one worker's peer port, and acts as a firewall. */
@@ -44,6 +45,19 @@ final class PeerProxy implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Injects a random fault every few seconds, until this proxy is closed. */
+    void startRandomFaults(RandomGenerator random) {
+        var unused = threads.submit(() -> {
+            while (!threads.isShutdown()) {
+                Thread.sleep(random.nextInt(10_000));
+                setFault(Fault.values()[random.nextInt(Fault.values().length)]);
+                Thread.sleep(random.nextInt(5_000));
+                setFault(Fault.NONE);
+            }
+            return null;
+        });
     }
 
     private void acceptConnections(ServerSocket opened) {
@@ -93,7 +107,7 @@ final class PeerProxy implements AutoCloseable {
 
     @Override
     public void close() {
-        setFault(Fault.CLOSE);
         threads.shutdownNow();
+        setFault(Fault.CLOSE);
     }
 }
