@@ -5,22 +5,25 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.peer.PeerService;
 import dev.attest.program.TaskAnswer;
+import dev.attest.runtime.Backoff;
 import dev.attest.runtime.Scheduling;
 import dev.attest.task.TaskContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a query to the owner of every task that can have state for its key, and retries until each has answered. */
 public final class QueryRouter implements AutoCloseable {
     private static final long TIMEOUT_MS = 5_000;
-    private static final long RETRY_DELAY_MS = 25;
+    private static final long MIN_BACKOFF_MS = 20;
+    private static final long MAX_BACKOFF_MS = 500;
     private static final int MAX_PENDING_COUNT = 1_024;
     private static final int MAX_KEY_BYTES = 64 << 10;
 
@@ -34,7 +37,7 @@ public final class QueryRouter implements AutoCloseable {
     private final QueryServer server;
     private final QueryTimer timer;
     private final KeyLocator locator = new KeyLocator();
-    private final Queue<Retry> retries = new ConcurrentLinkedQueue<>();
+    private final Queue<Retry> retries = new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueMs));
 
     /** {@code scheduling} is that of the thread that calls {@link #poll}. */
     public QueryRouter(TaskContext context, CommittedReader tasks, Scheduling scheduling) {
@@ -85,6 +88,7 @@ public final class QueryRouter implements AutoCloseable {
     private final class Query {
         final CompletableFuture<List<TaskAnswer>> result = new CompletableFuture<>();
         volatile String lastFailure = "the owners have not answered";
+        private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
         private final String name;
         private final byte[] key;
         private final @Nullable Integer onlyPartition;
@@ -166,7 +170,8 @@ public final class QueryRouter implements AutoCloseable {
         }
 
         private void scheduleRetry() {
-            retries.add(new Retry(context.clock().getMonotonicMs() + RETRY_DELAY_MS, this));
+            long nowMs = context.clock().getMonotonicMs();
+            retries.add(new Retry(nowMs + backoff.recordFailure(nowMs), this));
             scheduling.wake();
         }
     }

@@ -3,10 +3,13 @@ package dev.attest.query;
 import dev.attest.api.QueryException;
 import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.SharedCall;
 import dev.attest.store.CommitPoint;
 import dev.attest.task.TaskContext;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ final class QueryServer {
     private final CommittedReader tasks;
     private final FreshnessCheck freshness;
     private final QueryTimer timer;
+    private final Map<Integer, SharedCall<Long>> offsetLookups = new ConcurrentHashMap<>();
     private long controlPosition;
     private volatile long controlDeadlineMs = Long.MIN_VALUE;
 
@@ -43,9 +47,7 @@ final class QueryServer {
                     new QueryException("the owner has read no control record for " + CONTROL_TIMEOUT_MS + " ms"));
         } else if (timer.admitResult(result, () -> "the owner cannot confirm its state against the changelog")) {
             List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream()
-                    .map(partition -> context.log()
-                            .getStableOffset(new TopicPartition(
-                                    context.program().getTopics().getChangelog(), partition))
+                    .map(partition -> requestStableOffset(partition)
                             .thenCompose(stableOffset -> readTask(request, partition, stableOffset, result)))
                     .toList();
             var unused = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
@@ -54,6 +56,14 @@ final class QueryServer {
                     .exceptionally(result::completeExceptionally);
         }
         return result;
+    }
+
+    private CompletableFuture<Long> requestStableOffset(int partition) {
+        var changelog = new TopicPartition(context.program().getTopics().getChangelog(), partition);
+        return offsetLookups
+                .computeIfAbsent(
+                        partition, key -> new SharedCall<>(() -> context.log().getStableOffset(changelog)))
+                .requestResult();
     }
 
     private CompletableFuture<TaskAnswer> readTask(

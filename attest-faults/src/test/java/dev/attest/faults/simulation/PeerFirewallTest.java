@@ -2,9 +2,10 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
-import dev.attest.faults.simulation.history.Event;
 import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedPeerNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,16 +14,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Workers that all reach Kafka, while their peer connections fail again and again. */
 class PeerFirewallTest extends LoadedFleetTestBase {
-    private int claimCount;
+    private long initialOffset;
 
     @BeforeEach
     void startFleet() {
         startWorkers(4, 1);
-        recorder.addInvariant(event -> {
-            if (event instanceof Event.ControlAppended appended && appended.record() instanceof ControlRecord.Claim) {
-                claimCount++;
-            }
-        });
+        initialOffset = getControlPartition().getOffsets().end();
     }
 
     @ParameterizedTest
@@ -30,18 +27,18 @@ class PeerFirewallTest extends LoadedFleetTestBase {
     void firewallMovesNothing(SimulatedPeerNetwork.Fault fault) {
         toggleFault(fault, 5);
 
-        assertThat(claimCount).isZero();
+        assertThat(countNewClaims()).isZero();
     }
 
     @Test
     void proxyThatClosesConnectionsMisleadsOnlyOnce() {
         toggleFault(SimulatedPeerNetwork.Fault.CLOSE, 1);
         runFor(120_000);
-        claimCount = 0;
+        initialOffset = getControlPartition().getOffsets().end();
 
         toggleFault(SimulatedPeerNetwork.Fault.CLOSE, 5);
 
-        assertThat(claimCount).isZero();
+        assertThat(countNewClaims()).isZero();
     }
 
     @Test
@@ -51,8 +48,19 @@ class PeerFirewallTest extends LoadedFleetTestBase {
 
         runFor(environment.scenario().settings().failureTimeoutMs() / 2);
 
-        assertThat(claimCount).isPositive();
+        assertThat(countNewClaims()).isPositive();
         assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT);
+    }
+
+    private SimulatedPartition getControlPartition() {
+        return environment.cluster().getPartition(environment.getTopics().getControl());
+    }
+
+    private long countNewClaims() {
+        return getControlPartition().readCommitted(initialOffset).stream()
+                .filter(record -> record.value() != null
+                        && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Claim)
+                .count();
     }
 
     /** Each round injects the fault at one worker after another, until all have it. */
