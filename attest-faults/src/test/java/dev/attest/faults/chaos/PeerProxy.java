@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -49,10 +50,11 @@ final class PeerProxy implements AutoCloseable {
 
     /** Injects a random fault every few seconds, until this proxy is closed. */
     void startRandomFaults(RandomGenerator random) {
+        List<Fault> faults = List.of(Fault.values());
         var unused = threads.submit(() -> {
             while (!threads.isShutdown()) {
                 Thread.sleep(random.nextInt(10_000));
-                setFault(Fault.values()[random.nextInt(Fault.values().length)]);
+                setFault(faults.get(random.nextInt(faults.size())));
                 Thread.sleep(random.nextInt(5_000));
                 setFault(Fault.NONE);
             }
