@@ -105,6 +105,46 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
                 new TopicPartition(records.get(0).topic(), records.get(0).partition()), output.array());
     }
 
+    /** Copies consecutive {@code parts} into one array. Each must have a valid {@link #getCopyBytes}. */
+    static FetchedRecords concatenate(List<FetchedRecords> parts) {
+        List<FetchedRecords> filled =
+                parts.stream().filter(part -> !part.isEmpty()).toList();
+        if (filled.size() <= 1) {
+            return filled.isEmpty() ? EMPTY : filled.get(0);
+        }
+        byte[] content =
+                new byte[filled.stream().mapToInt(FetchedRecords::getCopyBytes).sum()];
+        int recordCount = filled.stream().mapToInt(FetchedRecords::size).sum();
+        long[] longs = new long[recordCount * LONGS_PER_RECORD];
+        int[] ints = new int[recordCount * INTS_PER_RECORD];
+        int position = 0;
+        int index = 0;
+        for (FetchedRecords part : filled) {
+            System.arraycopy(part.getArray(), part.getKeyStart(0), content, position, part.getCopyBytes());
+            System.arraycopy(part.longs, 0, longs, index * LONGS_PER_RECORD, part.longs.length);
+            System.arraycopy(part.ints, 0, ints, index * INTS_PER_RECORD, part.ints.length);
+            for (int endIndex = index + part.size(); index < endIndex; index++) {
+                ints[index * INTS_PER_RECORD + KEY_START] += position - part.getKeyStart(0);
+                ints[index * INTS_PER_RECORD + VALUE_START] += position - part.getKeyStart(0);
+            }
+            position += part.getCopyBytes();
+        }
+        return new FetchedRecords(filled.get(0).partition, content, null, longs, ints, null);
+    }
+
+    /** Returns the bytes from the first key to the last header, or {@link Integer#MAX_VALUE} if they must not be copied. */
+    int getCopyBytes() {
+        if (array == null || defect != null) {
+            return Integer.MAX_VALUE;
+        }
+        if (isEmpty()) {
+            return 0;
+        }
+        ByteBuffer headers = ByteBuffer.wrap(array).position(getHeadersStart(size() - 1));
+        Builder.skipHeaders(ByteUtils.readVarint(headers), headers);
+        return headers.position() - getKeyStart(0);
+    }
+
     @Override
     public int size() {
         return longs.length / LONGS_PER_RECORD;

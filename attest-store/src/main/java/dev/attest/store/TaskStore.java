@@ -29,6 +29,9 @@ public interface TaskStore extends AutoCloseable {
     /** The role is {@link CopyRole#STANDBY} at first. */
     void setRole(CopyRole role);
 
+    /** Sets the number of records that wait for this task. A long backlog makes the load of its filters urgent. */
+    void setInputLag(long recordCount);
+
     /**
      * Sets the format of the commits that are sealed from now on, unless their parent has a newer one. It is
      * {@link FormatVersion#V1} at first, and can rise while a write buffer is open.

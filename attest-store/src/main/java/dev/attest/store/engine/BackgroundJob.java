@@ -21,6 +21,7 @@ final class BackgroundJob implements Runnable, JobContext {
     private @Nullable Throwable failure;
     private volatile boolean isCancelled;
     private volatile boolean isDone;
+    private volatile Runnable yieldAction = () -> {};
 
     BackgroundJob(TaskDirectory directory, long seed, Consumer<JobContext> work) {
         this.directory = directory;
@@ -90,6 +91,16 @@ final class BackgroundJob implements Runnable, JobContext {
         if (isCancelled) {
             throw new CancellationException("the store was closed");
         }
+    }
+
+    void setYieldAction(Runnable action) {
+        yieldAction = action;
+    }
+
+    @Override
+    public void yieldToLookups() {
+        checkCancelled();
+        yieldAction.run();
     }
 
     private void closeFiles() {

@@ -122,6 +122,11 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public void setInputLag(long recordCount) {
+        maintenance.setInputLag(recordCount);
+    }
+
+    @Override
     public void setMinFormatVersion(FormatVersion version) {
         minVersion = version;
     }

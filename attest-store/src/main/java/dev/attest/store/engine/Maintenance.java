@@ -27,6 +27,9 @@ final class Maintenance {
 
     private static final int SMALL_MERGE_DIVISOR = 8;
 
+    /** A disk reads about this much in sequence in the time of one lookup. */
+    private static final int SEQUENTIAL_BYTES_PER_LOOKUP = 64 << 10;
+
     /** The stores as of the commit that the files hold. */
     private record Checkpoint(AppliedRange range, List<TaskState.Store> stores) {}
 
@@ -52,6 +55,7 @@ final class Maintenance {
     private boolean isVerificationAwaited;
     private boolean isIdle;
     private long checkedMs;
+    private long inputLag;
     private boolean isRebuildingOwner;
 
     Maintenance(
@@ -110,6 +114,10 @@ final class Maintenance {
     /** A verification runs as a merge. If the task waits for it, it waits for neither recovering tasks nor queued merges. */
     void setVerificationAwaited(boolean isAwaited) {
         isVerificationAwaited = isAwaited;
+    }
+
+    void setInputLag(long recordCount) {
+        inputLag = recordCount;
     }
 
     void advance(long nowMs) {
@@ -194,16 +202,26 @@ final class Maintenance {
         }
         if (load != null && loadPriority != selectLoadPriority(load)) {
             Priority oldPriority = loadPriority;
-            loadPriority = selectLoadPriority(load);
+            updateLoadPriority(load);
             shared.jobs().changePriority(load.job(), oldPriority, loadPriority);
         }
+    }
+
+    private void updateLoadPriority(RunningJob loadJob) {
+        loadPriority = selectLoadPriority(loadJob);
+        loadJob.job()
+                .setYieldAction(loadPriority == Priority.DEFERRED_LOAD ? shared.fileSystem()::yieldToReads : () -> {});
     }
 
     private Priority selectLoadPriority(RunningJob loadJob) {
         if (!role.isOwner()) {
             return Priority.STANDBY_LOAD;
         }
-        return isUrgent(loadJob.tableJobs().get(0)) ? Priority.OWNER_LOAD : Priority.DEFERRED_LOAD;
+        long costBytes =
+                loadJob.tableJobs().stream().mapToLong(TableJob::getCostBytes).sum();
+        return costBytes <= (double) Math.max(0, inputLag) * SEQUENTIAL_BYTES_PER_LOOKUP
+                ? Priority.OWNER_LOAD
+                : Priority.DEFERRED_LOAD;
     }
 
     /** A job without cost, such as an expiry, must not wait behind the long jobs of other tasks. */
@@ -225,7 +243,7 @@ final class Maintenance {
         }
         if (!tableJobs.isEmpty()) {
             load = createJob(tableJobs);
-            loadPriority = selectLoadPriority(load);
+            updateLoadPriority(load);
             shared.jobs().submitJob(load.job(), loadPriority, 0);
         }
     }

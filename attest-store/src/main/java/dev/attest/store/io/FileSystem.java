@@ -49,6 +49,9 @@ public interface FileSystem {
         }
     }
 
+    /** Waits briefly while {@link #runReads} is running, so that a background reader leaves the device to lookups. */
+    default void yieldToReads() {}
+
     /** An append-only file, used by one thread at a time. */
     interface WritableFile extends Closeable {
         /** Appends all remaining bytes of {@code source}. */

@@ -14,6 +14,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +36,35 @@ public final class LocalFileSystem implements FileSystem {
         return thread;
     });
 
+    /** Leaves a load about 12 MB/s. */
+    private static final long MAX_YIELD_NANOS = 40_000_000;
+
+    private static final long YIELD_POLL_NANOS = 1_000_000;
+
+    private final AtomicInteger runningBatchCount = new AtomicInteger();
+
+    /** A batch reserves the device for as long again as it took, because the next one is probably being prepared. */
+    private final AtomicLong reservedUntilNanos = new AtomicLong(System.nanoTime());
+
     @Override
     public void runReads(int readCount, IntConsumer read) {
-        ParallelReads.runReads(readCount, read, READ_THREADS, System::nanoTime);
+        long startNanos = System.nanoTime();
+        runningBatchCount.incrementAndGet();
+        try {
+            ParallelReads.runReads(readCount, read, READ_THREADS, System::nanoTime);
+        } finally {
+            reservedUntilNanos.accumulateAndGet(2 * System.nanoTime() - startNanos, Math::max);
+            runningBatchCount.decrementAndGet();
+        }
+    }
+
+    @Override
+    public void yieldToReads() {
+        long startNanos = System.nanoTime();
+        while ((runningBatchCount.get() > 0 || System.nanoTime() < reservedUntilNanos.get())
+                && System.nanoTime() - startNanos < MAX_YIELD_NANOS) {
+            LockSupport.parkNanos(YIELD_POLL_NANOS);
+        }
     }
 
     /** Afterwards {@code directory} and its content are accessible to their owner only, also if they existed. */

@@ -52,13 +52,14 @@ final class BloomFilter {
     }
 
     /** Reads the first {@code wordCount} words of each line of a run's filter. */
-    static BloomFilter readFrom(BlockFile file, RunLayout layout, double wordCount, MemoryAccount memory) {
+    static BloomFilter readFrom(
+            BlockFile file, RunLayout layout, double wordCount, MemoryAccount memory, Runnable afterRead) {
         BloomFilter filter = new BloomFilter(layout.filterLineCount(), wordCount, memory);
         long firstBlock = layout.dataBlockCount();
-        file.scanBlocks(
-                firstBlock,
-                firstBlock + layout.getFilterBlockCount(),
-                (chunk, blockIndex) -> filter.decodeChunk((int) (blockIndex - firstBlock), chunk));
+        file.scanBlocks(firstBlock, firstBlock + layout.getFilterBlockCount(), (chunk, blockIndex) -> {
+            filter.decodeChunk((int) (blockIndex - firstBlock), chunk);
+            afterRead.run();
+        });
         return filter;
     }
 

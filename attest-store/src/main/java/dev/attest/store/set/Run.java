@@ -116,14 +116,14 @@ final class Run {
     }
 
     /** Keeps at least {@code wordCount} words of each filter line in memory. Waits for another thread's load. */
-    void loadFilter(double wordCount) {
+    void loadFilter(double wordCount, Runnable afterRead) {
         BloomFilter current = filter.get();
         if (current != null && isLarge(current)) {
             synchronized (GROWTH_LOCK) {
-                readFilter(wordCount);
+                readFilter(wordCount, afterRead);
             }
         } else {
-            readFilter(wordCount);
+            readFilter(wordCount, afterRead);
         }
     }
 
@@ -131,10 +131,10 @@ final class Run {
         return filter.getLineCount() * filter.getWordCount() > LARGE_FILTER_LENGTH;
     }
 
-    private void readFilter(double wordCount) {
+    private void readFilter(double wordCount, Runnable afterRead) {
         synchronized (filterLock) {
             if (getFilterWordCount() < wordCount) {
-                replaceFilter(BloomFilter.readFrom(file, layout, wordCount, memory));
+                replaceFilter(BloomFilter.readFrom(file, layout, wordCount, memory, afterRead));
             }
         }
     }

@@ -10,8 +10,8 @@ final class RunAudit {
     private RunAudit() {}
 
     static void verifyRun(Run run, PairHasher hasher, @Nullable CombinedFilter combined) {
-        BloomFilter filter =
-                BloomFilter.readFrom(run.getFile(), run.getLayout(), BloomFilter.WORDS_PER_LINE, run.getMemory());
+        BloomFilter filter = BloomFilter.readFrom(
+                run.getFile(), run.getLayout(), BloomFilter.WORDS_PER_LINE, run.getMemory(), () -> {});
         try {
             verifyEntries(run, hasher, includeCombinedFilter(filter, run, combined));
             filter.getWords().requireValid();

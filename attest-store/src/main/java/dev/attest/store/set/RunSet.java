@@ -219,7 +219,7 @@ final class RunSet {
     private static @Nullable Run loadFilters(List<FilterLoad> loads, JobContext context) {
         for (FilterLoad load : loads) {
             context.checkCancelled();
-            load.run().loadFilter(load.wordCount());
+            load.run().loadFilter(load.wordCount(), context::yieldToLookups);
         }
         return null;
     }
@@ -231,7 +231,7 @@ final class RunSet {
             if (run.getFilter() == null
                     && run.getLayout().getFilterBlockCount() <= SEQUENTIAL_BLOCKS_PER_RANDOM_READ * (to - from)) {
                 filters.update();
-                run.loadFilter(filters.getWordCount(run));
+                run.loadFilter(filters.getWordCount(run), () -> {});
             }
         }
         RunProbe.findStamps(runs, combined, pairs, from, to, fileSystem);

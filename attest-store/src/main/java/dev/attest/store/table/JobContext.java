@@ -9,4 +9,9 @@ public interface JobContext {
 
     /** Throws if the store was closed or wiped. Writers call it on their own; long loops that only read must call it. */
     void checkCancelled();
+
+    /** Called between the reads of a load. Waits briefly if the lookups of this worker are more urgent. */
+    default void yieldToLookups() {
+        checkCancelled();
+    }
 }
