@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,11 @@ public interface Log extends AutoCloseable {
      * sees every partition that a producer could know of when the call began.
      */
     CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount);
+
+    /** Returns, by the ID of each broker that {@link #hasMorePartitions} can need, a request that succeeds if it answers. */
+    default CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
+        return CompletableFuture.completedFuture(Map.of());
+    }
 
     /** Returns a message for each broker or topic setting that would break a promise, naming the setting. */
     CompletableFuture<List<String>> findUnsafeSettings();

@@ -3,16 +3,19 @@ package dev.attest.membership;
 import dev.attest.log.LogDescription;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out which brokers this worker reaches, by asking each for the offsets of a partition that it leads. It runs only
+ * Finds out which brokers this worker reaches, by asking each for the offsets of a partition that it leads, if any. It runs only
  * during a stall, and until every broker answers again. Comparing the findings of two workers tells a fault between one
  * worker and a broker, which a move cures, from a fault of the broker, which no move cures.
  */
@@ -39,6 +42,7 @@ final class BrokerProbe {
     private final SortedMap<Integer, Broker> brokers = new TreeMap<>();
     private Reachability reachability = Reachability.UNKNOWN;
     private CompletableFuture<LogDescription> description = new CompletableFuture<>();
+    private CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> directProbes = new CompletableFuture<>();
     private long descriptionMs = Long.MIN_VALUE / 2;
 
     /** Whether the probed partitions are from a description of this stall. Else a failed broker's successor can answer. */
@@ -107,6 +111,7 @@ final class BrokerProbe {
     private LogDescription pollDescription(long nowMs) {
         if (nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
             descriptionMs = nowMs;
+            directProbes = context.log().createBrokerProbes();
             description = context.scheduling()
                     .watch(context.log().describeTopics(context.topics().listAll()));
         }
@@ -130,10 +135,15 @@ final class BrokerProbe {
                 }
             }
         });
-        brokers.keySet().retainAll(partitionsByLeader.keySet());
-        partitionsByLeader.forEach((id, partition) -> {
+        SortedMap<Integer, Supplier<CompletableFuture<?>>> probes =
+                new TreeMap<>(directProbes.exceptionally(failure -> Map.of()).getNow(Map.of()));
+        partitionsByLeader.forEach(
+                (id, partition) -> probes.put(id, () -> context.log().getOffsets(partition)));
+        brokers.keySet().retainAll(probes.keySet());
+        probes.forEach((id, probe) -> {
+            TopicPartition partition = partitionsByLeader.get(id);
             Broker broker = brokers.computeIfAbsent(id, key -> new Broker());
-            if (!partition.equals(broker.partition)) {
+            if (!Objects.equals(partition, broker.partition)) {
                 // The leaders have moved, so a pending request says nothing about this broker.
                 broker.partition = partition;
                 broker.answerMs = Long.MIN_VALUE / 2;
@@ -141,7 +151,7 @@ final class BrokerProbe {
             }
             if (broker.request == null) {
                 broker.unansweredSinceMs = Math.min(broker.unansweredSinceMs, nowMs);
-                broker.request = context.scheduling().watch(context.log().getOffsets(partition));
+                broker.request = context.scheduling().watch(probe.get());
             }
         });
     }

@@ -147,6 +147,11 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
+        return Futures.translateFailure("list the brokers", partitionCounts::createBrokerProbes);
+    }
+
+    @Override
     public LogReader openReader(LogReader.Purpose purpose) {
         return addChild(() -> new KafkaLogReader(purpose, settings, children::remove));
     }

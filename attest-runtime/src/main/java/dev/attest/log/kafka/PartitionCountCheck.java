@@ -2,8 +2,11 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
@@ -40,6 +43,23 @@ final class PartitionCountCheck {
                 : askAllBrokers(topic, partitionCount);
     }
 
+    /** Returns, by broker ID, a request that shows whether {@link #askAllBrokers} could reach that broker. */
+    CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
+        return requestBrokers(Route.ANY_BROKER).thenApply(metadata -> {
+            Map<Integer, Supplier<CompletableFuture<?>>> probes = new HashMap<>();
+            metadata.brokers().forEach(broker -> probes.put(broker.id(), () -> requestBrokers(connections -> broker)));
+            return probes;
+        });
+    }
+
+    private CompletableFuture<MetadataResponse> requestBrokers(Route route) {
+        return loop.call(
+                route,
+                policy,
+                new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
+                MetadataResponse.class::cast);
+    }
+
     /** Validates the addition of one partition, which changes nothing. Brokers forward no read to the controller. */
     private CompletableFuture<Boolean> askController(String topic, int partitionCount) {
         var request = new CreatePartitionsRequestData().setValidateOnly(true).setTimeoutMs((int) TIMEOUT_MS);
@@ -66,8 +86,7 @@ final class PartitionCountCheck {
     }
 
     private CompletableFuture<Boolean> askAllBrokers(String topic, int partitionCount) {
-        var request = new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false);
-        return loop.call(Route.ANY_BROKER, policy, request, MetadataResponse.class::cast)
+        return requestBrokers(Route.ANY_BROKER)
                 .thenCompose(metadata -> metadata.brokers().stream()
                         .map(broker -> askBroker(broker, topic, partitionCount))
                         .reduce((first, second) -> first.thenCombine(second, Boolean::logicalOr))
