@@ -14,9 +14,10 @@ import java.util.UUID;
 public final class InputTopicIds {
     private InputTopicIds() {}
 
-    /** Returns the IDs that a task's commits carry. */
-    public static SortedMap<String, UUID> getIds(List<String> inputs, LogDescription description) {
-        SortedMap<String, UUID> ids = new TreeMap<>();
+    /** Returns the IDs that a task's commits carry. An input that a rollback has removed keeps its position and ID. */
+    public static SortedMap<String, UUID> getIds(
+            List<String> inputs, InputProgress progress, LogDescription description) {
+        SortedMap<String, UUID> ids = new TreeMap<>(progress.topicIds());
         inputs.forEach(input -> ids.put(
                 input, Objects.requireNonNull(description.topics().get(input)).id()));
         return ids;

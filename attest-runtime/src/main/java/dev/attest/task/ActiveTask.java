@@ -8,6 +8,7 @@ import dev.attest.log.LogReader;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
+import dev.attest.program.Program;
 import dev.attest.protocol.AcquisitionTrace;
 import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.InputTopicIds;
@@ -83,14 +84,16 @@ final class ActiveTask implements Participant {
         repair = new ChangelogRepair(state, source, context, host);
         migration = new MigrationReader(store, source, host);
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
-        inputIds = InputTopicIds.getIds(context.program().getTopics().inputs(), state.getDescription());
         CommitPoint last = store.getLastCommit();
         InputProgress progress = last == null
                 ? InputProgress.INITIAL
                 : AgreedStores.rewindAddedTables(
                         last.header(), context.program().getTopics(), agreement);
-        execution = context.program()
-                .withStores(List.copyOf(agreement.getDefinition().stores().values()))
+        Program program = context.program()
+                .retainDeadLetterTopic(agreement.getDefinition().topics().keySet());
+        inputIds = InputTopicIds.getIds(program.getTopics().inputs(), progress, state.getDescription());
+        execution = program.withStores(
+                        List.copyOf(agreement.getDefinition().stores().values()))
                 .startExecution(new ExecutionContext(
                         changelog.partition(),
                         buffer,

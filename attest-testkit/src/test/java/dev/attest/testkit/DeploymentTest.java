@@ -136,6 +136,21 @@ class DeploymentTest {
     }
 
     @Test
+    void positionOfARolledBackInputIsNotUsedInARecreatedOne() {
+        deployment.deploy(FORWARDING, 0);
+        deployment.sendToAll("added", "a", START_MS);
+        deployment.deploy(defineAddition("input"), 0);
+        deployment.deploy(FORWARDING, 0);
+        processValue("b");
+        deployment.cluster.createTopic("added", TASK_COUNT, 1 << 20);
+        deployment.sendToAll("added", "before the position", START_MS);
+        deployment.sendToAll("added", "at the position", START_MS);
+        deployment.deploy(defineAddition("input"), 0);
+        assertResults("a", "b");
+        assertThatThrownBy(deployment.getWorker(0)::throwNextHalt).hasMessageContaining("added was recreated");
+    }
+
+    @Test
     void loneCanaryDoesNotReplaceSeveralAbsentWorkers() {
         deployment.deploy(FORWARDING, 0, 1);
         deployment.deploy(WITH_STORE, 2);
