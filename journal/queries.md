@@ -1,0 +1,29 @@
+# Queries
+
+`attest get` replays the changelog and takes 1.7 s. A running owner has the answer in memory, but can be wrong in two ways: it may have been replaced, or the key may be in another task.
+
+## A replaced owner
+
+| Option | Outcome |
+| --- | --- |
+| Answer while the task is `RUNNING` | Stale. The simulation finds it at its 29th seed (`query-freshness`) |
+| A lease | Rests on a clock |
+| Wait for the next commit | Safe, but takes a commit interval |
+| Append a barrier for each query | Safe, but reads would fill a topic that is kept for a week |
+| Compare with the changelog's last stable offset | Chosen: one request to a broker, and no write |
+
+The stable offset is normally two past the commit's. Otherwise the owner reads the records between and remembers the result, because barriers and aborted records follow an idle task's last commit for good.
+
+A leader that has been replaced without knowing it reports an old offset. A worker that is cut off together with it stops answering after 1.5 s without a control record, which is sooner than a broker's session ends. That bound is a time, so the answer is only as current as a consumer of that leader would be.
+
+## The wrong task
+
+The first idea was to ask the task that a hash selects, and trust it if all its keys agree with that hash. That fails for a producer that pins or spreads one large merchant: the selected task sees nothing unusual, and gives no total or a partial one. Only the other tasks know. So a task is skipped only on its own report. The price is that a worker's first query needs every task.
+
+The reports are remembered. An import can add foreign keys to a task with a learned partitioner; a worker learns that only from the next answer of such a task, and then forgets all reports.
+
+## Figures
+
+Three brokers, three workers, 39 tasks and 7,500 events/s shared 32 cores with other work, at a load average of 60 to 110. One client sent up to 200 queries/s to random workers. In six periods of 15 to 20 s after the first of each run, the p50 was 3.8 to 13 ms and the p99 10 to 35 ms. A query passes through about a dozen threads, so it is sensitive to such load; a quiet machine is not measured. In the first period, with cold JVMs, the p99 was 17 to 135 ms.
+
+The p99 wait of results was 151 to 206 ms with queries, and 140 to 221 ms without, in four alternating pairs.
