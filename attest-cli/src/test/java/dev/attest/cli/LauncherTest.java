@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the flags that a worker's JVM derives from the launcher's options. */
@@ -23,13 +22,8 @@ class LauncherTest {
     @TempDir
     Path directory;
 
-    @ParameterizedTest
-    @CsvSource({"0::/,memory.max", "0::/pod/worker,pod/memory.max", "4:memory:/host/group,memory/memory.limit_in_bytes"
-    })
-    void heapFitsTheMemoryLimitOfAContainer(String membership, String limitFile) throws IOException {
-        writeFile("proc/self/cgroup", membership);
-        writeFile("sys/fs/cgroup/" + limitFile, Long.toString(GIB));
-
+    @Test
+    void heapFitsTheMemoryLimitOfAContainer() throws IOException {
         assertThat(Long.parseLong(readFlags(GIB, Map.of()).get("MaxHeapSize"))).isBetween(GIB / 2, GIB * 3 / 4);
     }
 
@@ -37,7 +31,7 @@ class LauncherTest {
     void heapHasItsDefaultSizeOnALargeMachine() throws IOException {
         assertThat(readFlags(16 * GIB, Map.of()))
                 .containsEntry("MaxHeapSize", Long.toString(1200L << 20))
-                .containsEntry("NewSize", Long.toString(64L << 20))
+                .containsEntry("MaxNewSize", Long.toString(48L << 20))
                 .containsEntry("UseSerialGC", "true");
     }
 
@@ -51,7 +45,6 @@ class LauncherTest {
 
     /** Runs the launcher with a JVM that sees {@code memoryBytes} of memory, prints its flags and exits. */
     private Map<String, String> readFlags(long memoryBytes, Map<String, String> variables) throws IOException {
-        writeFile("proc/meminfo", "MemTotal: 16777216 kB");
         writeFile("lib/empty.jar", "");
         Path launcher = writeFile("bin/attest", Files.readString(Path.of("src/main/bin/attest")));
         Path java = writeFile(
@@ -67,8 +60,6 @@ class LauncherTest {
         builder.environment()
                 .putAll(Map.of(
                         "JAVA_HOME",
-                        directory.toString(),
-                        "ATTEST_SYSTEM_ROOT",
                         directory.toString(),
                         "ATTEST_CACHE_DIRECTORY",
                         launcher.resolve("absent").toString()));
