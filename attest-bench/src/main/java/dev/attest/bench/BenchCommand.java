@@ -1,5 +1,7 @@
 package dev.attest.bench;
 
+import dev.attest.bench.peer.streams.StreamsRestore;
+import dev.attest.bench.peer.streams.StreamsSnapshot;
 import dev.attest.bench.recovery.RecoveryCommand;
 import dev.attest.bench.store.StoreBenchmark;
 import dev.attest.bench.throughput.ThroughputCommand;
@@ -10,7 +12,13 @@ import picocli.CommandLine.Command;
 @Command(
         name = "attest bench",
         mixinStandardHelpOptions = true,
-        subcommands = {ThroughputCommand.class, RecoveryCommand.class, StoreBenchmark.class},
+        subcommands = {
+            ThroughputCommand.class,
+            RecoveryCommand.class,
+            StoreBenchmark.class,
+            StreamsSnapshot.class,
+            StreamsRestore.class
+        },
         description = "Compares the payments job with its peers on this machine, and checks every result. Needs Linux.")
 public final class BenchCommand {
     private BenchCommand() {}

@@ -3,6 +3,7 @@ package dev.attest.cli;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.cli.cluster.ClusterCommand;
 import dev.attest.cli.cluster.DemoCommand;
+import dev.attest.cli.importer.CutoverCommand;
 import dev.attest.cli.importer.ExportCommand;
 import dev.attest.cli.importer.ImportCommand;
 import dev.attest.cli.recover.RecoverCommand;
@@ -138,6 +139,7 @@ public final class Main {
                 UpgradeCommand.class,
                 ImportCommand.class,
                 ExportCommand.class,
+                CutoverCommand.class,
                 LoadCommand.class,
                 CheckCommand.class,
                 BenchCommand.class);

@@ -11,6 +11,7 @@ import java.util.Arrays;
  * <pre>
  * 0 merchant payment_id stamp_seconds_minus_the_previous_entry's
  * 1 merchant currency total_minor payment_count
+ * 2 start_offset end_offset is_final
  * </pre>
  */
 public final class ImportBatch {
@@ -19,11 +20,14 @@ public final class ImportBatch {
         void visitId(byte[] merchant, byte[] paymentId, long stampMs);
 
         void visitTotal(byte[] merchant, byte[] currency, Total total);
+
+        void visitHandover(long startOffset, long endOffset, boolean isFinal);
     }
 
     private static final byte FORMAT_VERSION = 1;
     private static final byte ID_ENTRY = 0;
     private static final byte TOTAL_ENTRY = 1;
+    private static final byte HANDOVER_ENTRY = 2;
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
@@ -43,6 +47,15 @@ public final class ImportBatch {
         startEntry(TOTAL_ENTRY, merchant, currency);
         Varints.writeLong(total.totalMinor(), buffer);
         Varints.writeLong(total.paymentCount(), buffer);
+    }
+
+    /** Adds a step of the payments' {@link dev.attest.api.Handover}, which advances stream time to {@code streamTimeMs}. */
+    public void addHandover(long startOffset, long endOffset, boolean isFinal, long streamTimeMs) {
+        writeType(HANDOVER_ENTRY);
+        Varints.writeLong(startOffset, buffer);
+        Varints.writeLong(endOffset, buffer);
+        Varints.writeLong(isFinal ? 1 : 0, buffer);
+        maxStampMs = Math.max(maxStampMs, streamTimeMs);
     }
 
     /** Removes the entries, and keeps the memory. */
@@ -79,6 +92,11 @@ public final class ImportBatch {
         try {
             while (input.hasRemaining()) {
                 byte type = input.get();
+                if (type == HANDOVER_ENTRY) {
+                    visitor.visitHandover(
+                            Varints.readLong(input), Varints.readLong(input), Varints.readLong(input) != 0);
+                    continue;
+                }
                 byte[] merchant = readField(input);
                 byte[] field = readField(input);
                 if (type == ID_ENTRY) {
@@ -95,11 +113,15 @@ public final class ImportBatch {
         }
     }
 
-    private void startEntry(byte type, byte[] merchant, byte[] field) {
+    private void writeType(byte type) {
         if (buffer.remaining() < MAX_ENTRY_BYTES) {
             buffer = ByteBuffer.allocate(2 * buffer.capacity()).put(buffer.flip());
         }
         buffer.put(type);
+    }
+
+    private void startEntry(byte type, byte[] merchant, byte[] field) {
+        writeType(type);
         Varints.writeLong(merchant.length, buffer);
         buffer.put(merchant);
         Varints.writeLong(field.length, buffer);

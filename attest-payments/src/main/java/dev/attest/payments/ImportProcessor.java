@@ -1,5 +1,6 @@
 package dev.attest.payments;
 
+import dev.attest.api.Handover;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.PartitionCheck;
@@ -30,11 +31,14 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final KeyValueStore<byte[], byte[]> importedTotals;
     private final OpenImports openImports;
     private final Partitioner partitioner;
+    private final Handover handover;
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
     private final List<Runnable> additions = new ArrayList<>();
 
-    ImportProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Partitioner partitioner) {
+    ImportProcessor(
+            TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Partitioner partitioner, Handover handover) {
+        this.handover = handover;
         this.partitioner = partitioner;
         partitionCheck = task.getPartitionCheck();
         seenIds = task.getWindowedSet(seenIdsSpec);
@@ -98,6 +102,16 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     opening,
                     new String(merchant, StandardCharsets.UTF_8),
                     current);
+        }
+    }
+
+    /** A replay must not begin on an incomplete snapshot. */
+    @Override
+    public void visitHandover(long startOffset, long endOffset, boolean isFinal) {
+        if (isFinal) {
+            handover.takeOver(startOffset, endOffset);
+        } else if (!openImports.isAnyOpen()) {
+            handover.replayRecords(startOffset, endOffset);
         }
     }
 

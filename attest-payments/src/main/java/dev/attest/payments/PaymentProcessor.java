@@ -1,5 +1,6 @@
 package dev.attest.payments;
 
+import dev.attest.api.Handover;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Output;
@@ -24,10 +25,16 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     private final Output<byte[], byte[]> results;
     private final TaskContext task;
     private final ResultWriter writer;
+    private final Handover handover;
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
 
-    PaymentProcessor(TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Topic<byte[], byte[]> resultTopic) {
+    PaymentProcessor(
+            TaskContext task,
+            WindowedSetSpec<byte[], byte[]> seenIdsSpec,
+            Topic<byte[], byte[]> resultTopic,
+            Handover handover) {
+        this.handover = handover;
         this.task = task;
         seenIds = task.getWindowedSet(seenIdsSpec);
         totals = task.getKeyValueStore(Payments.TOTALS);
@@ -68,6 +75,9 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     }
 
     private void emitResult(InputRecord<byte[], ?> record, byte[] result) {
+        if (handover.isReplayed(record.getOffset())) {
+            return;
+        }
         try {
             results.emit(record.getKey(), result);
         } catch (RecordTooLargeException | InvalidRecordException e) {

@@ -45,6 +45,12 @@ public final class Payments {
     /** Describes the job. {@code window} is how long an accepted payment ID makes later ones duplicates. */
     public static Application createApplication(
             String inputTopic, String outputTopic, Duration window, Partitioner partitioner) {
+        return createApplication(inputTopic, outputTopic, window, partitioner, /* awaitsHandover= */ false);
+    }
+
+    /** If {@code awaitsHandover}, a new task reads no payment before an {@linkplain ImportBatch#addHandover import} starts it. */
+    public static Application createApplication(
+            String inputTopic, String outputTopic, Duration window, Partitioner partitioner, boolean awaitsHandover) {
         if (inputTopic.equals(outputTopic)) {
             throw new IllegalArgumentException("the input and the output are the same topic, " + inputTopic);
         }
@@ -56,8 +62,14 @@ public final class Payments {
                 .addStore(TOTALS)
                 .addStore(IMPORTED_TOTALS)
                 .addUncompactedOutput(results, Partitioning.SAME_AS_INPUT)
-                .addInput(payments, task -> new PaymentProcessor(task, seenIds, results))
-                .addInput(IMPORTS, InputMode.PRIORITY, task -> new ImportProcessor(task, seenIds, partitioner))
+                .addInput(
+                        payments,
+                        awaitsHandover ? InputMode.HELD : InputMode.MERGED,
+                        task -> new PaymentProcessor(task, seenIds, results, task.getHandover(payments)))
+                .addInput(
+                        IMPORTS,
+                        InputMode.PRIORITY,
+                        task -> new ImportProcessor(task, seenIds, partitioner, task.getHandover(payments)))
                 .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant, seenIds)
                 .addQuery(TOTALS_QUERY)
                 .allowDryRuns()

@@ -19,6 +19,11 @@ class StoredFormatTest {
         ImportBatch copy = new ImportBatch();
         ImportBatch.visitEntries(HEX.parseHex(IMPORT_BATCH), new ImportBatch.Visitor() {
             @Override
+            public void visitHandover(long startOffset, long endOffset, boolean isFinal) {
+                throw new AssertionError("the batch has no handover");
+            }
+
+            @Override
             public void visitId(byte[] merchant, byte[] paymentId, long stampMs) {
                 entries.add(new String(merchant, UTF_8) + " " + new String(paymentId, UTF_8) + " " + stampMs);
                 copy.addId(merchant, paymentId, stampMs);

@@ -19,5 +19,11 @@ public enum InputMode {
      * input with another mode waits for every record that this input's partition had when that record was written. The
      * task {@linkplain Processor#createBarrier finds this partition's end} after each fetch, and waits while it has no leader.
      */
-    PRIORITY
+    PRIORITY,
+
+    /**
+     * Like {@link #UNMERGED}, but a task that has no position in this input waits until the processor of another input
+     * starts it through its {@link Handover}.
+     */
+    HELD
 }

@@ -24,6 +24,9 @@ public interface TaskContext {
     /** Returns the check that {@link ApplicationBuilder#checkPartitioning} has declared. */
     PartitionCheck getPartitionCheck();
 
+    /** Returns the handover of {@code input}. It has no effect unless that input is or was {@link InputMode#HELD}. */
+    Handover getHandover(Topic<?, ?> input);
+
     /** Returns the writer of an output or of a repartition stage. */
     <K, V> Output<K, V> getOutput(Topic<K, V> topic);
 

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.Handover;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
@@ -8,16 +9,20 @@ import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The fetched, unprocessed records of one input partition, and the position of the first of them. */
-final class InputQueue implements AutoCloseable {
+final class InputQueue implements Handover, AutoCloseable {
     private static final int NO_EPOCH = -1;
 
     private final TopicPartition partition;
     private final ExecutionContext context;
-    private final Cursor cursor;
+    private final boolean isTable;
+    private Cursor cursor;
+    private HandoverState handover;
+    private boolean hasHandoverChanged;
     private FetchedRecords records = FetchedRecords.EMPTY;
     private int index;
     /** The position before {@link #records}; {@link LogReader#EARLIEST} until the first batch of a new input. */
@@ -28,24 +33,74 @@ final class InputQueue implements AutoCloseable {
     private long blockedOffset = -1;
     private long blockedSinceMs;
 
-    InputQueue(String topic, boolean isTable, ExecutionContext context) {
+    InputQueue(String topic, boolean isTable, boolean isHeldIfNew, ExecutionContext context) {
+        this.isTable = isTable;
         batchStart =
                 context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
         batchEnd = batchStart;
         markedOffset = batchStart.offset();
         this.context = context;
         partition = new TopicPartition(topic, context.partition());
-        cursor = isTable || batchStart.offset() == LogReader.EARLIEST
+        handover = HandoverState.fromProgress(context.progress(), topic);
+        if (isHeldIfNew && batchStart.offset() == LogReader.EARLIEST && handover.equals(HandoverState.NONE)) {
+            handover = HandoverState.HELD;
+            hasHandoverChanged = true;
+        }
+        cursor = handover.equals(HandoverState.HELD) ? new HeldCursor() : openCursor();
+    }
+
+    private Cursor openCursor() {
+        return isTable || batchStart.offset() == LogReader.EARLIEST
                 ? context.reader().openCursor(partition, batchStart, context.wakeup())
                 : context.reader()
                         .openGaplessCursor(
                                 partition,
                                 batchStart,
-                                InputGaps.getFirstRequiredOffset(context.progress(), topic),
+                                InputGaps.getFirstRequiredOffset(context.progress(), partition.topic()),
                                 context.wakeup());
     }
 
-    /** Takes batches from the cursor until one has a record, and returns whether the queue has one. */
+    @Override
+    public void replayRecords(long startOffset, long endOffset) {
+        advanceHandover(new HandoverState(startOffset, endOffset, false));
+    }
+
+    @Override
+    public void takeOver(long startOffset, long endOffset) {
+        advanceHandover(new HandoverState(startOffset, endOffset, true));
+    }
+
+    @Override
+    public boolean isReplayed(long offset) {
+        return offset < handover.endOffset();
+    }
+
+    private void advanceHandover(HandoverState update) {
+        HandoverState previous = handover;
+        handover = previous.advanceTo(update);
+        hasHandoverChanged |= !handover.equals(previous);
+        if (previous.equals(HandoverState.HELD)) {
+            batchStart = new InputPosition(handover.startOffset(), NO_EPOCH);
+            batchEnd = batchStart;
+            cursor = openCursor();
+        }
+        context.wakeup().run();
+    }
+
+    void saveAttributes(Map<String, String> attributes) {
+        handover.saveAttribute(partition.topic(), attributes);
+    }
+
+    /** Returns whether the next offset is one that the other system has not committed. */
+    private boolean isWaitingForHandover() {
+        return !handover.isFinal() && Math.max(0, getNextOffset()) >= handover.endOffset();
+    }
+
+    private long getNextOffset() {
+        return index < records.size() ? records.getOffset(index) : batchEnd.offset();
+    }
+
+    /** Takes batches from the cursor until one has a record, and returns whether the first one is admitted. */
     boolean fill() {
         while (index == records.size()) {
             Cursor.Batch batch = cursor.poll();
@@ -58,7 +113,7 @@ final class InputQueue implements AutoCloseable {
             records = batch.records();
             batchEnd = batch.next();
         }
-        return true;
+        return !isWaitingForHandover();
     }
 
     /** Returns the batch whose records from {@link #getFirstIndex} on are the queue. */
@@ -103,15 +158,15 @@ final class InputQueue implements AutoCloseable {
 
     void markPosition() {
         markedOffset = getPosition().offset();
+        hasHandoverChanged = false;
     }
 
     boolean hasMovedSinceMark() {
-        return getPosition().offset() != markedOffset;
+        return getPosition().offset() != markedOffset || hasHandoverChanged;
     }
 
     long getLag() {
-        long offset = index < records.size() ? records.getOffset(index) : batchEnd.offset();
-        return Math.max(0, cursor.getEndOffset() - Math.max(0, offset));
+        return isWaitingForHandover() ? 0 : Math.max(0, cursor.getEndOffset() - Math.max(0, getNextOffset()));
     }
 
     /** Returns whether the partition is known to have no further record. */
@@ -130,12 +185,19 @@ final class InputQueue implements AutoCloseable {
                     "cannot fetch " + partition + broker + ": " + failure.cause(),
                     failure.durationMs());
         }
-        long stableOffset = cursor.getEndOffset();
-        boolean isBlocked = cursor.getHighWatermark() > stableOffset && isCaughtUp();
+        boolean isWaiting = isWaitingForHandover();
+        long stableOffset = isWaiting ? handover.endOffset() : cursor.getEndOffset();
+        boolean isBlocked = isWaiting || (cursor.getHighWatermark() > stableOffset && isCaughtUp());
         if (!isBlocked || blockedOffset != stableOffset) {
             blockedOffset = isBlocked ? stableOffset : -1;
             blockedSinceMs = nowMs;
             return null;
+        }
+        if (isWaiting) {
+            return new Stall(
+                    Stall.Cause.HANDOVER,
+                    partition + " waits until it is taken over from another system",
+                    nowMs - blockedSinceMs);
         }
         return new Stall(
                 Stall.Cause.OPEN_INPUT_TRANSACTION,

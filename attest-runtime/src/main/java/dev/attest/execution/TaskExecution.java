@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.api.Application;
+import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
@@ -59,7 +60,8 @@ final class TaskExecution implements Execution {
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             String topic = binding.topic().resolveName(topics.applicationId());
-            InputQueue queue = new InputQueue(topic, binding.isTable(), context);
+            InputQueue queue = new InputQueue(topic, binding.isTable(), binding.mode() == InputMode.HELD, context);
+            scope.addHandover(topic, queue);
             var checks =
                     new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());
             inputs.add(new InputRunner<>(binding, topic, queue, checks, scope, deadLetters));
@@ -277,6 +279,7 @@ final class TaskExecution implements Execution {
         SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
         scope.prepareSeal(attributes);
         inputs.forEach(input -> input.getChecks().saveAttributes(attributes));
+        inputs.forEach(input -> input.getQueue().saveAttributes(attributes));
         return new InputProgress(
                 Collections.unmodifiableSortedMap(positions),
                 scope.getStreamTimeMs(),

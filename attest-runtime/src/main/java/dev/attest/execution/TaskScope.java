@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.api.Application;
+import dev.attest.api.Handover;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Output;
@@ -41,6 +42,7 @@ final class TaskScope implements TaskContext {
     private final StagedOutputs outputs = new StagedOutputs(transaction);
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
+    private final Map<String, Handover> handoversByTopic = new HashMap<>();
     private final TypedStores stores;
     private final TaskTime time;
     private final OutputPartitionCounts outputPartitionCounts;
@@ -81,6 +83,20 @@ final class TaskScope implements TaskContext {
     @Override
     public long getWriteTimeMs() {
         return time.getWriteTimeMs();
+    }
+
+    @Override
+    public Handover getHandover(Topic<?, ?> input) {
+        Handover handover = handoversByTopic.get(input.resolveName(applicationId));
+        if (handover == null) {
+            throw new IllegalArgumentException(
+                    "the application does not declare the input " + input.resolveName(applicationId));
+        }
+        return handover;
+    }
+
+    void addHandover(String topic, Handover handover) {
+        handoversByTopic.put(topic, handover);
     }
 
     @Override

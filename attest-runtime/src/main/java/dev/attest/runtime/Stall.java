@@ -48,7 +48,8 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         NO_LIVE_OWNER(11, false),
         CHANGELOG_UNREACHABLE(12, true),
         SUSPENDED(13, true),
-        BACKLOG(14, false);
+        BACKLOG(14, false),
+        HANDOVER(20, false);
 
         private final int code;
         private final boolean canBeLocal;

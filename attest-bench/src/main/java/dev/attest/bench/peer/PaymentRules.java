@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Deduplicates the payments of one partition and keeps a running total per merchant and currency. */
 public final class PaymentRules {
     private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
-    // A total's key has at least 4 bytes, so this key cannot collide with one.
-    private static final byte[] STREAM_TIME_KEY = {0};
+
+    private static final byte[] STREAM_TIME_KEY = StateKeys.createStreamTimeKey();
 
     /** The merchants that the partitioner was learned from, each after its length minus 1. */
     private static final byte[] FIRST_MERCHANTS_KEY = {1};

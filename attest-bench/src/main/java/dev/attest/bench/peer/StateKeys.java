@@ -1,6 +1,11 @@
 package dev.attest.bench.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
 
 /** Binary store keys. */
 public final class StateKeys {
@@ -20,10 +25,29 @@ public final class StateKeys {
 
     private StateKeys() {}
 
+    /** A total's key has at least 4 bytes, so this key cannot collide with one. */
+    public static byte[] createStreamTimeKey() {
+        return new byte[] {0};
+    }
+
     public static byte[] encodeTotalKey(byte[] merchant, byte[] currency) {
         byte[] key = Arrays.copyOf(merchant, merchant.length + currency.length);
         System.arraycopy(currency, 0, key, merchant.length, currency.length);
         return key;
+    }
+
+    /** Returns the merchant ID and the payment ID of a result of {@link #encodeSeenKey}. */
+    public static List<String> decodeSeenKey(byte[] key) {
+        int index = 0;
+        while (key[index] != UUID_SEPARATOR && key[index] != TEXT_SEPARATOR) {
+            index++;
+        }
+        ByteBuffer id = ByteBuffer.wrap(key).position(index + 1);
+        return List.of(
+                new String(key, 0, index, UTF_8),
+                key[index] == UUID_SEPARATOR
+                        ? new UUID(id.getLong(), id.getLong()).toString()
+                        : UTF_8.decode(id).toString());
     }
 
     /** Packs a lower-case UUID into 16 bytes and stores any other {@code paymentId} unchanged. */

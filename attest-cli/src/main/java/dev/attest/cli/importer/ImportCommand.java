@@ -114,13 +114,7 @@ public final class ImportCommand implements Callable<Integer> {
     private int importFiles(AttestConfig config, ImportTopic topic)
             throws IOException, InterruptedException, ExecutionException {
         int partitionCount = topic.getPartitionCount();
-        int inputPartitionCount = ImportTopic.describeTopic(topic.admin(), inputTopic, "check --input")
-                .partitions()
-                .size();
-        if (inputPartitionCount != partitionCount) {
-            throw new ConfigurationException("Topic " + inputTopic + " has " + inputPartitionCount
-                    + " partitions, but the application has " + partitionCount + " tasks; check --input");
-        }
+        topic.checkInput(ImportTopic.describeTopic(topic.admin(), inputTopic, "check --input"));
         String mismatch = PartitionerCheck.findMismatch(
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
         List<ResumePoint> resumePoints = new ArrayList<>();

@@ -53,6 +53,10 @@ final class ImportProgress {
         return endOffsets.length();
     }
 
+    long getEndOffset(int partition) {
+        return endOffsets.get(partition);
+    }
+
     void recordWrite(int partition, long offset) {
         endOffsets.accumulateAndGet(partition, offset + 1, Math::max);
     }

@@ -1,7 +1,10 @@
 package dev.attest.cli.importer;
 
+import dev.attest.execution.HandoverState;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportMarker;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,6 +52,29 @@ final class ImportSession implements AutoCloseable {
         Jobs.checkCancelled();
         progress.waitForCapacity(partition);
         sendRecord(partition, null, batch);
+    }
+
+    /** Also advances the task's stream time to {@code streamTimeMs}. */
+    void sendHandover(int partition, HandoverState state, long streamTimeMs) {
+        ImportBatch batch = new ImportBatch();
+        batch.addHandover(state.startOffset(), state.endOffset(), state.isFinal(), streamTimeMs);
+        sendRecord(partition, null, batch);
+    }
+
+    /** Returns once every task has made a commit that covers all batches so far. */
+    void waitForAllTasks() {
+        for (int partition = 0; partition < getPartitionCount(); partition++) {
+            if (progress.getEndOffset(partition) == 0) {
+                sendRecord(partition, null, new ImportBatch());
+            }
+        }
+        flushBatches();
+        progress.waitUntilApplied("The request is in topic " + topic);
+    }
+
+    boolean isAppliedBy(int partition, InputProgress commit) {
+        InputPosition position = commit.positions().get(topic);
+        return position != null && position.offset() >= progress.getEndOffset(partition);
     }
 
     /** Returns once Kafka has confirmed every batch so far. */

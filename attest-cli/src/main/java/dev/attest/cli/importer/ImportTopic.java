@@ -48,6 +48,14 @@ record ImportTopic(Admin admin, String applicationId, TopicDescription descripti
         return description.partitions().size();
     }
 
+    void checkInput(TopicDescription input) {
+        if (input.partitions().size() != getPartitionCount()) {
+            throw new ConfigurationException(
+                    "Topic " + input.name() + " has " + input.partitions().size()
+                            + " partitions, but the application has " + getPartitionCount() + " tasks; check --input");
+        }
+    }
+
     /** @param timeout how long the workers may make no progress */
     ImportSession openSession(ConnectionOptions connection, Duration timeout, PrintWriter output) {
         ClusterAdmin.waitForLeaders(admin, description.name(), getPartitionCount());

@@ -74,6 +74,9 @@ public final class PaymentsCommand implements Callable<Integer> {
     @Mixin
     HttpOptions http = new HttpOptions();
 
+    @Mixin
+    HandoverOptions handover = new HandoverOptions();
+
     @Option(
             names = QUERY_PORT,
             paramLabel = "PORT",
@@ -122,7 +125,10 @@ public final class PaymentsCommand implements Callable<Integer> {
             case QUERY_PORT -> queryPort = Integer.valueOf(value);
             case QUERY_HOST -> queryHost = value;
             default -> {
-                return connection.setOption(name, value) || job.setOption(name, value) || http.setOption(name, value);
+                return connection.setOption(name, value)
+                        || job.setOption(name, value)
+                        || http.setOption(name, value)
+                        || handover.setOption(name, value);
             }
         }
         return true;
@@ -133,9 +139,12 @@ public final class PaymentsCommand implements Callable<Integer> {
         AttestConfig config = createConfig();
         HttpEndpoints endpoints = http.bindEndpoints();
         HttpEndpoints queries = queryPort == null ? null : new HttpEndpoints(queryHost, queryPort);
-        RunningWorker worker = endpoints == null
-                ? Attest.start(job.createApplication(), config)
-                : MonitoredWorker.startWorker(job.createApplication(), config, endpoints);
+        RunningWorker worker = handover.startWorker(
+                connection,
+                job,
+                application -> endpoints == null
+                        ? Attest.start(application, config)
+                        : MonitoredWorker.startWorker(application, config, endpoints));
         if (queries != null) {
             queries.serveHandlers(Map.of("/totals", new TotalsEndpoint(worker)::handleRequest));
         }

@@ -126,7 +126,7 @@ class ExportIT {
                         new PaymentsJob(cluster, directory, "source", PARTITION_COUNT, WINDOW, Workload.DEFAULT);
                 PaymentsJob target = new PaymentsJob(otherCluster, directory, "target", 7, WINDOW, Workload.DEFAULT)) {
             source.startWorker();
-            target.startWorker();
+            target.startWorker("--await-cutover");
             source.sendEvents(20_000);
             try (var producer = new KafkaProducer<>(
                     Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
@@ -145,8 +145,10 @@ class ExportIT {
                     .containsAll(unusualIds.stream().map(id -> List.of(id, id)).toList());
 
             target.waitForVerdicts();
-            before.importInto(target);
             target.sendEvents(20_000);
+            before.importInto(otherCluster, target.getApplicationId(), target.getInputTopic());
+            target.runCommand("cutover", "--input=" + target.getInputTopic(), "--from-beginning")
+                    .requireExitCode(0);
 
             assertThat(readResults(otherCluster, target, 20_000))
                     .noneMatch(result -> result.value().contains("\"accepted\""));
@@ -191,8 +193,7 @@ class ExportIT {
         }
     }
 
-    private static List<ConsumerRecord<String, String>> readResults(
-            LocalCluster source, PaymentsJob job, long resultCount) {
+    static List<ConsumerRecord<String, String>> readResults(LocalCluster source, PaymentsJob job, long resultCount) {
         Map<String, Object> settings = Map.of(
                 "bootstrap.servers",
                 source.getBootstrapServers(),

@@ -3,7 +3,9 @@ package dev.attest.faults.library;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import de.siegmar.fastcsv.reader.CsvReader;
+import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
+import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,12 +30,15 @@ record ExportedState(Path directory) {
         return directory.resolve("positions.csv");
     }
 
-    void importInto(PaymentsJob job) throws IOException {
-        Stream<String> options = Stream.of("--input=" + job.getInputTopic(), "--progress-directory=" + directory);
-        job.runCommand(
-                        "import",
-                        Stream.concat(options, listFiles("").stream().map(Path::toString))
-                                .toArray(String[]::new))
+    void importInto(LocalCluster cluster, String applicationId, String inputTopic) throws IOException {
+        Stream<String> options = Stream.of(
+                "import",
+                "--bootstrap-server=" + cluster.getBootstrapServers(),
+                "--application-id=" + applicationId,
+                "--input=" + inputTopic,
+                "--progress-directory=" + directory);
+        CommandResult.runAttest(Stream.concat(options, listFiles("").stream().map(Path::toString))
+                        .toArray(String[]::new))
                 .requireExitCode(0);
     }
 

@@ -54,7 +54,7 @@ final class StreamsState implements PaymentState {
         }
     }
 
-    private static long decodeStamp(byte[] value) {
+    static long decodeStamp(byte[] value) {
         return Integer.toUnsignedLong(ByteBuffer.wrap(value).getInt());
     }
 

@@ -1,0 +1,123 @@
+package dev.attest.cli.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.Main;
+import dev.attest.config.AttestConfig;
+import dev.attest.config.ConfigurationException;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code attest cutover}. */
+@Command(
+        name = "cutover",
+        description = "Starts an application that waits with --await-cutover at the positions of an imported snapshot.",
+        footer = {
+            "",
+            "With --start-from-group, the tasks follow that group without writing results. Once they have caught up and the old system has stopped, the command fences the group, and results continue exactly at its committed offsets. It can be run again after an interruption."
+        })
+public final class CutoverCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(names = "--input", paramLabel = "TOPIC", description = "Default: ${DEFAULT-VALUE}.")
+    String inputTopic = "payments";
+
+    @Option(names = "--positions", paramLabel = "FILE", description = "The snapshot's positions.csv.")
+    @Nullable
+    Path positionsFile;
+
+    @Option(names = "--start-from-group", paramLabel = "GROUP", description = "The old system's consumer group.")
+    @Nullable
+    String groupId;
+
+    @Option(
+            names = "--old-system-stopped",
+            description =
+                    "Confirms that the old system has stopped for good. Without --start-from-group, results then start at the snapshot's positions.")
+    boolean isOldSystemStopped;
+
+    @Option(
+            names = "--from-beginning",
+            description = "Starts at the oldest records of a new input topic, which the snapshot does not reflect.")
+    boolean isFromBeginning;
+
+    @Option(
+            names = "--release-group",
+            description = "Only removes the fence, so that consumers can join the group again.")
+    boolean isRelease;
+
+    private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        boolean isValid = positionsFile != null
+                ? !isRelease && !isFromBeginning && (groupId != null || isOldSystemStopped)
+                : isRelease != isFromBeginning && isRelease == (groupId != null);
+        if (!isValid) {
+            throw new ConfigurationException(
+                    "expected one of: --positions with --start-from-group or --old-system-stopped; --from-beginning; --release-group with --start-from-group");
+        }
+        try (Admin admin = connection.connectAdmin()) {
+            GroupFence fence = groupId == null ? null : new GroupFence(admin, connection, groupId, inputTopic);
+            if (!isRelease) {
+                runCutover(admin, fence);
+            } else if (fence != null) {
+                if (Set.of(GroupFence.State.JOINING, GroupFence.State.FENCED).contains(fence.fetchState())) {
+                    fence.releaseFence();
+                }
+                output.println("Consumer group " + groupId + " is not fenced any more.");
+            }
+        } catch (ExecutionException e) {
+            throw new KafkaException(
+                    "A request to " + connection.getBootstrapServers() + " failed: " + e.getCause(), e);
+        }
+        return Main.SUCCESS;
+    }
+
+    private void runCutover(Admin admin, @Nullable GroupFence fence)
+            throws IOException, InterruptedException, ExecutionException {
+        AttestConfig config = connection.createConfig();
+        String applicationId = config.getApplicationId();
+        ImportTopic topic = ImportTopic.open(admin, applicationId);
+        InputOffsets input = InputOffsets.open(admin, inputTopic);
+        topic.checkInput(input.description());
+        long[] logStarts = input.fetchOffsets(OffsetSpec.earliest());
+        List<SnapshotPosition> positions = positionsFile != null
+                ? SnapshotPosition.readPositions(positionsFile, logStarts.length)
+                : IntStream.range(0, logStarts.length)
+                        .mapToObj(partition -> new SnapshotPosition(partition, logStarts[partition], 0, ""))
+                        .toList();
+        try (ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
+                ChangelogSource changelog = new ChangelogSource(
+                        KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new)) {
+            Cutover cutover = new Cutover(session, changelog, input, positions, output);
+            if (groupId != null) {
+                cutover.checkGroupOffsets(groupId, input.fetchCommitted(groupId));
+            }
+            cutover.startTasks();
+            cutover.takeOver(
+                    groupId == null || fence == null
+                            ? cutover.getStartOffsets()
+                            : cutover.followGroup(groupId, fence, applicationId, isOldSystemStopped));
+        }
+        output.println("Application " + applicationId + " has taken over topic " + inputTopic + ".");
+    }
+}

@@ -1,0 +1,59 @@
+package dev.attest.cli.worker;
+
+import dev.attest.RunningWorker;
+import dev.attest.api.Application;
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.JobOptions;
+import dev.attest.cli.importer.GroupStart;
+import dev.attest.payments.Payments;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a new application takes its input over from another system. */
+final class HandoverOptions {
+    private static final String START_FROM_GROUP = "--start-from-group";
+    private static final String AWAIT_CUTOVER = "--await-cutover";
+
+    @Option(
+            names = START_FROM_GROUP,
+            paramLabel = "GROUP",
+            description =
+                    "A new application starts at this consumer group's committed offsets, once the group has no member. The workers then keep its consumers from joining again.")
+    @Nullable
+    String groupId;
+
+    @Option(
+            names = AWAIT_CUTOVER,
+            arity = "0..1",
+            fallbackValue = "true",
+            paramLabel = "BOOLEAN",
+            description = "A new application reads no payment until 'attest cutover' starts it.")
+    boolean awaitsCutover;
+
+    /** Returns false unless it has set an option. */
+    boolean setOption(String name, String value) {
+        if (name.equals(START_FROM_GROUP)) {
+            groupId = value;
+        } else if (name.equals(AWAIT_CUTOVER) && value.equals("true")) {
+            awaitsCutover = true;
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Checks the group before {@code starter} creates anything. */
+    RunningWorker startWorker(
+            ConnectionOptions connection, JobOptions job, Function<Application, RunningWorker> starter) {
+        GroupStart groupStart = groupId == null
+                ? null
+                : GroupStart.checkGroup(connection, job.inputTopic, groupId).orElse(null);
+        RunningWorker worker = starter.apply(Payments.createApplication(
+                job.inputTopic, job.outputTopic, job.window, job.partitioner, groupId != null || awaitsCutover));
+        if (groupStart != null) {
+            groupStart.startThread(/* startsTasks= */ !awaitsCutover);
+        }
+        return worker;
+    }
+}

@@ -1,0 +1,19 @@
+package dev.attest.api;
+
+/**
+ * Takes one task's {@link InputMode#HELD} input over from another system. Its progress commits with the task's state. A
+ * call takes effect even if the calling processor then throws, and repeating it changes nothing.
+ */
+public interface Handover {
+    /**
+     * Starts the input at {@code startOffset} unless it has started, and admits the records below {@code endOffset}, which
+     * the other system has committed. It needs feature level 2, and has no effect after {@link #takeOver}.
+     */
+    void replayRecords(long startOffset, long endOffset);
+
+    /** Like {@link #replayRecords}, for a system that has stopped for good. It also admits all later records. */
+    void takeOver(long startOffset, long endOffset);
+
+    /** Returns whether the other system has written the outputs of the admitted record at {@code offset}. */
+    boolean isReplayed(long offset);
+}
