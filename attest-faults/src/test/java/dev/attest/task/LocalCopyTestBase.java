@@ -155,7 +155,7 @@ abstract class LocalCopyTestBase {
         }
 
         @Override
-        public WarmUp getWarmUp() {
+        public boolean admitStandby(TaskStore store) {
             throw new UnsupportedOperationException();
         }
 
@@ -175,12 +175,12 @@ abstract class LocalCopyTestBase {
         }
 
         @Override
-        public int recordProcessing(int partition, long inputLag) {
+        public void recordProcessing(long recordCount) {
             throw new UnsupportedOperationException();
         }
 
         @Override
-        public boolean mayProcess(int partition) {
+        public boolean mayProcess(long inputLag) {
             throw new UnsupportedOperationException();
         }
 

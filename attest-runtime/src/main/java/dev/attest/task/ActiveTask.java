@@ -139,13 +139,7 @@ final class ActiveTask implements Participant {
         if (!isEnlisted && !isInFlight) {
             failures.markCommitted();
         }
-        isWaitingForThread = !host.mayProcess(changelog.partition());
-        if (!isWaitingForThread && processSlice()) {
-            int sliceCount = host.recordProcessing(changelog.partition(), execution.getInputLag());
-            while (sliceCount > 0 && processSlice()) {
-                sliceCount--;
-            }
-        }
+        processGrantedSlices();
         enlistStagedWork();
         if (!hasCaughtUp && execution.isCaughtUp()) {
             // The input that waited for the acquisition sets the stall.
@@ -157,6 +151,18 @@ final class ActiveTask implements Participant {
             host.getCommitCycle().markCaughtUp(changelog.partition(), this);
         }
         return true;
+    }
+
+    private void processGrantedSlices() {
+        while (true) {
+            long previousCount = execution.getProcessedCount();
+            isWaitingForThread = !host.mayProcess(execution.getInputLag());
+            if (isWaitingForThread || !processSlice()) {
+                return;
+            }
+            host.recordProcessing(execution.getProcessedCount() - previousCount);
+            enlistStagedWork();
+        }
     }
 
     private void enlistForRepair() {

@@ -59,6 +59,7 @@ public final class Task {
     private final RoleTracker roles = new RoleTracker();
     private final LateClaims lateClaims;
     private Phase phase;
+    private @Nullable StoreException reportedFailure;
     private long nextClaimMs = Long.MIN_VALUE;
     private long claimedPlacementOffset = -1;
 
@@ -117,7 +118,7 @@ public final class Task {
 
     /**
      * Returns whether the task's wakeups and deadlines cover all that it waits for, apart from periodic maintenance.
-     * Otherwise it also polls what the tasks share, such as the committer or the warm-up.
+     * Otherwise it also polls what the tasks share, such as the commit cycle.
      */
     public boolean isEventDriven() {
         if (phase instanceof Restoring restoring) {
@@ -139,14 +140,23 @@ public final class Task {
         reads.refuseAll(partition, PhaseName.CLOSED);
     }
 
+    /** Makes the next step handle a failure that another user of the task's store has met. */
+    void reportStoreFailure(StoreException failure) {
+        reportedFailure = failure;
+    }
+
     /** Does a bounded amount of work. If {@code isLeavingHost}, the task goes to {@link Closed}. */
     public void step(TaskHost host, boolean isLeavingHost) {
         TaskControl control = context.ownership().control().getTask(partition);
         Phase next;
         try {
+            if (reportedFailure != null) {
+                throw reportedFailure;
+            }
             copy.runMaintenance(host);
             next = advance(control, host, isLeavingHost || host.isClosing());
         } catch (StoreException e) {
+            reportedFailure = null;
             next = handleStoreFailure(e, host);
         } catch (ProcessingException e) {
             next = handleProcessingFailure(e, host);
@@ -176,9 +186,6 @@ public final class Task {
         WorkerId worker = context.ownership().worker();
         boolean isOwner = !isLeaving && control.isOwner(worker) && mayRunUnderAgreement();
         boolean isPlaced = !isLeaving && (control.isOwner(worker) || control.isStandby(worker));
-        if (isOwner && !roles.isOwner()) {
-            host.getWarmUp().cancel();
-        }
         copy.setRole(roles.updateRole(isOwner, isPlaced, phase, host.getNowMs()));
         String sharedCause = Halt.findSharedCause(control, context);
         if (!isOwner) {
@@ -224,9 +231,6 @@ public final class Task {
     }
 
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
-        if (host.getWarmUp().advanceCopy(partition, host)) {
-            return phase;
-        }
         Follower follower = following.follower();
         long previousAppliedCount = follower.getAppliedCount();
         if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
@@ -258,7 +262,7 @@ public final class Task {
         if (following instanceof Standby) {
             return follower.getPosition() < 0 ? new Restoring(follower) : phase;
         }
-        if (isOwner || !follower.isCaughtUp() || !host.getWarmUp().offerCopy(partition, copy.open(), host)) {
+        if (isOwner || !follower.isCaughtUp() || !host.admitStandby(copy.open())) {
             return phase;
         }
         copy.finishRebuild();
@@ -379,7 +383,6 @@ public final class Task {
         } else {
             if (phase instanceof Following following) {
                 following.follower().close();
-                host.getWarmUp().releaseCopy(partition);
             }
             cancelHostRequests();
             return phase instanceof Halted ? phase : enterUnclaimed(fault, host);

@@ -3,13 +3,15 @@ package dev.attest.task;
 import dev.attest.commit.CommitCycle;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.RestoreHost;
+import dev.attest.store.TaskStore;
 import java.util.UUID;
 
 /** The thread that steps a task. Only a closed task changes hosts. */
 public interface TaskHost extends RestoreHost {
     CommitCycle getCommitCycle();
 
-    WarmUp getWarmUp();
+    /** Returns whether a copy that has caught up with its changelog may report that it is a standby. */
+    boolean admitStandby(TaskStore store);
 
     LogReader getInputReader();
 
@@ -18,14 +20,11 @@ public interface TaskHost extends RestoreHost {
     /** Returns a new random ID. */
     UUID createId();
 
-    /**
-     * Notes that a task has processed a slice of input and has {@code inputLag} left, and schedules the next step.
-     * Returns the number of further slices that it may process in this one.
-     */
-    int recordProcessing(int partition, long inputLag);
+    /** Returns whether the running task may process a slice of input now. If not, it is stepped again when it may. */
+    boolean mayProcess(long inputLag);
 
-    /** Returns whether the running task of {@code partition} may process input in this step. */
-    boolean mayProcess(int partition);
+    /** Notes that the task has processed a slice of {@code recordCount} records. */
+    void recordProcessing(long recordCount);
 
     /** Returns whether the worker is closing its copies. */
     boolean isClosing();

@@ -1,10 +1,12 @@
 package dev.attest.task;
 
+import dev.attest.control.TaskControl;
 import dev.attest.log.LogException;
 import dev.attest.log.PackedRecords;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
+import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,21 +62,14 @@ public final class WarmUp {
     }
 
     /** Ends the warm-up for good. */
-    void cancel() {
+    private void cancel() {
         remainingRunCount = 0;
         encoder = null;
         clearSelection();
     }
 
-    /** Ends the use of this copy's store and input partitions, if any. */
-    void releaseCopy(int partition) {
-        if (selection != null && selection.partition() == partition) {
-            clearSelection();
-        }
-    }
-
     /** Offers a caught-up copy for dry runs, and returns whether it need not wait longer. */
-    boolean offerCopy(int partition, TaskStore store, TaskHost host) {
+    public boolean offerCopy(int partition, TaskStore store, TaskHost host) {
         if (remainingRunCount == 0 || store.getLastCommit() == null || !store.prepareWriteBuffer()) {
             return true;
         }
@@ -88,9 +83,23 @@ public final class WarmUp {
         return false;
     }
 
-    /** Advances this copy's dry runs. Returns false if it has none, so that it may apply its changelog. */
-    boolean advanceCopy(int partition, TaskHost host) {
-        if (selection == null || selection.partition() != partition) {
+    /**
+     * Precedes each step of {@code task}. Returns true if it has advanced dry runs on the task's store: the task must
+     * then skip the step, because the store must not change meanwhile.
+     */
+    public boolean replaceStep(Task task, TaskHost host, boolean isLeavingHost) {
+        if (remainingRunCount == 0) {
+            return false;
+        }
+        TaskControl control = context.ownership().control().getTask(task.getPartition());
+        if (control.isOwner(context.ownership().worker()) || host.isClosing()) {
+            cancel();
+        }
+        if (selection == null || selection.partition() != task.getPartition()) {
+            return false;
+        }
+        if (isLeavingHost || !control.isStandby(context.ownership().worker())) {
+            clearSelection();
             return false;
         }
         try {
@@ -103,6 +112,9 @@ public final class WarmUp {
         } catch (ProcessingException | LogException e) {
             LOGGER.debug("The warm-up ends early", e);
             cancel();
+        } catch (StoreException e) {
+            clearSelection();
+            task.reportStoreFailure(e);
         }
         if (isComplete(host.getNowMs())) {
             LOGGER.debug("The warm-up processed {} records in {} ms", recordCount, processingMs);

@@ -8,6 +8,7 @@ import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.TaskStore;
 import dev.attest.task.Task;
 import dev.attest.task.TaskContext;
 import dev.attest.task.TaskHost;
@@ -40,14 +41,12 @@ final class TaskLoop extends Loop {
     private final LogReader changelogReader;
     private final Queue<HostedTask> arrivals = new ConcurrentLinkedQueue<>();
     private final List<HostedTask> tasks = new ArrayList<>();
-    private final RestoreBudget restoreBudget = new RestoreBudget();
-    private final SliceShares sliceShares = new SliceShares();
-    private final BacklogQueue backlogQueue = new BacklogQueue();
+    private final TaskScheduler scheduler;
     private Map<TopicPartition, Long> publishedOffsets = Map.of();
     private volatile long stalledSinceMs = Long.MAX_VALUE;
     private long nextPublishMs = Long.MIN_VALUE;
     private long nextRepublishMs = Long.MIN_VALUE;
-    private int firstIndex;
+    private boolean hasLeavingTask;
     private @Nullable Session lastSession;
 
     TaskLoop(TaskContext context, RandomGenerator random, BooleanSupplier isClosing) {
@@ -60,6 +59,7 @@ final class TaskLoop extends Loop {
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
         SessionManager sessions = new SessionManager(context.log(), this, random, this::findFeatureLevel);
         cycle = new CommitCycle(sessions, inputReader, context.settings(), this, context.clock(), context.listener());
+        scheduler = new TaskScheduler(this, this::updateTime, cycle::isFull);
     }
 
     /** Returns null until the control topic has been read. */
@@ -87,6 +87,7 @@ final class TaskLoop extends Loop {
         stalledSinceMs = Math.min(getNowMs(), cycle.getStalledSinceMs());
         for (HostedTask hosted = arrivals.poll(); hosted != null; hosted = arrivals.poll()) {
             tasks.add(hosted);
+            scheduler.addEntry(hosted);
         }
         cycle.poll();
         stepTasks();
@@ -104,42 +105,19 @@ final class TaskLoop extends Loop {
         }
     }
 
-    /** Starts with another task each time, so that none is always last for the shared budgets. */
     private void stepTasks() {
-        restoreBudget.startStep(hasRunningTask(), updateTime());
-        sliceShares.startStep();
+        updateTime();
         cycle.startStep();
-        backlogQueue.startStep();
         // After the cycle has seen its fetch complete, so that this step processes all of that input.
         inputReader.deliverWakeups();
         changelogReader.deliverWakeups();
-        boolean areAllDue = pollSharedEvent();
-        boolean hasLeavingTask = false;
-        int taskCount = tasks.size();
-        int nextFirstIndex = -1;
-        for (int count = 0; count < taskCount; count++) {
-            int index = (firstIndex + count) % taskCount;
-            HostedTask hosted = tasks.get(index);
-            long startMs = getNowMs();
-            if (!areAllDue && !hosted.isDue(startMs)) {
-                continue;
-            }
-            restoreBudget.startTask(hosted.task.holdsClaim(), startMs);
-            hasLeavingTask |= hosted.stepTask();
-            boolean isExhausted = restoreBudget.finishTask(updateTime());
-            if (nextFirstIndex < 0 && (isExhausted || cycle.isFull())) {
-                nextFirstIndex = index + 1;
-            }
-            if (getNowMs() != startMs) {
-                stalledSinceMs = Math.min(getNowMs(), cycle.getStalledSinceMs());
-                pollCommitCycle();
-                updateTime();
-            }
+        hasLeavingTask = false;
+        if (scheduler.runRound(pollSharedEvent(), hasRunningTask())) {
+            cycle.recordProcessing();
         }
-        firstIndex = nextFirstIndex < 0 ? firstIndex : nextFirstIndex;
         cycle.finishStep();
         if (hasLeavingTask) {
-            tasks.removeIf(hosted -> handOver(hosted.slot));
+            tasks.removeIf(this::handOver);
         }
     }
 
@@ -175,11 +153,13 @@ final class TaskLoop extends Loop {
         }
     }
 
-    private boolean handOver(TaskSlot slot) {
+    private boolean handOver(HostedTask hosted) {
+        TaskSlot slot = hosted.slot;
         TaskLoop target = slot.getTarget();
         if (equals(target) || isClosing.getAsBoolean() || !slot.getTask().detachFromHost()) {
             return false;
         }
+        scheduler.removeEntry(hosted);
         target.addSlot(slot);
         return true;
     }
@@ -204,21 +184,24 @@ final class TaskLoop extends Loop {
     }
 
     /** One task's view of this loop. */
-    private final class HostedTask extends TaskSchedule implements TaskHost {
+    private final class HostedTask extends TaskScheduler.Entry implements TaskHost {
         private final TaskSlot slot;
         private final Task task;
 
         HostedTask(TaskSlot slot) {
-            super(TaskLoop.this);
+            super(scheduler);
             this.slot = slot;
             task = slot.getTask();
         }
 
-        /** Returns whether the task belongs on another loop. */
-        boolean stepTask() {
-            startStep(tasks.size());
+        @Override
+        void stepTask() {
+            long startMs = getNowMs();
             boolean isLeaving = !TaskLoop.this.equals(slot.getTarget());
-            task.step(this, isLeaving);
+            hasLeavingTask |= isLeaving;
+            if (!warmUp.replaceStep(task, this, isLeaving)) {
+                task.step(this, isLeaving);
+            }
             if (!task.isEventDriven()) {
                 joinNextStep();
             }
@@ -226,7 +209,11 @@ final class TaskLoop extends Loop {
                 // The first commit after an acquisition must not wait for a fetch.
                 cycle.resumeFetches();
             }
-            return isLeaving;
+            if (updateTime() != startMs) {
+                stalledSinceMs = Math.min(getNowMs(), cycle.getStalledSinceMs());
+                pollCommitCycle();
+                updateTime();
+            }
         }
 
         @Override
@@ -235,8 +222,8 @@ final class TaskLoop extends Loop {
         }
 
         @Override
-        public WarmUp getWarmUp() {
-            return warmUp;
+        public boolean admitStandby(TaskStore store) {
+            return warmUp.offerCopy(task.getPartition(), store, this);
         }
 
         @Override
@@ -256,37 +243,24 @@ final class TaskLoop extends Loop {
 
         @Override
         public boolean hasRestoreBudget() {
-            boolean isAvailable = restoreBudget.isAvailable(updateTime());
-            if (!isAvailable) {
-                scheduleStep(0);
-            }
-            return isAvailable;
+            return requestRestore(task.holdsClaim());
         }
 
         @Override
         public void chargeRestoreBudget(long byteCount) {
-            restoreBudget.charge(byteCount);
+            chargeBytes(byteCount);
         }
 
         @Override
-        public boolean mayProcess(int partition) {
-            if (cycle.isFull()) {
-                joinNextStep();
-                return false;
-            }
-            boolean isWaiting = backlogQueue.isWaiting(partition);
-            if (isWaiting) {
-                scheduleStep(0);
-            }
-            return !isWaiting;
+        public boolean mayProcess(long inputLag) {
+            return requestProcessing(inputLag);
         }
 
         @Override
-        public int recordProcessing(int partition, long inputLag) {
-            restoreBudget.recordProcessing();
+        public void recordProcessing(long recordCount) {
+            chargeRecords(recordCount);
             cycle.recordProcessing();
-            scheduleStep(0);
-            return Math.max(sliceShares.countExtraSlices(inputLag), backlogQueue.countExtraSlices(partition, inputLag));
+            TaskLoop.this.scheduleStep(0);
         }
 
         @Override

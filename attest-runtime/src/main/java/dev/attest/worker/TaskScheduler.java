@@ -1,0 +1,286 @@
+package dev.attest.worker;
+
+import dev.attest.log.Cursor;
+import dev.attest.runtime.Scheduling;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one thread among its tasks by deficit round robin ({@code journal/task-scheduler.md}). Each step of the loop
+ * is a round, in which each {@link Role} earns its quantum. The tasks of a role spend it in FIFO order, each until it has
+ * no work or its turn ends. Any other task is stepped only for its own wakeups and deadlines.
+ *
+ * <p>Work costs its estimate or its measured time, whichever is more: a new JVM is some 30 times slower than a warm one.
+ */
+final class TaskScheduler {
+    private static final long RECORD_MICROS = 2;
+    private static final long MIN_SLICE_MICROS = 20;
+    private static final long CHANGELOG_BYTES_PER_MICRO = 128;
+
+    /** Without a running task to delay, longer turns keep a task's keys in the CPU cache (journal/rebuild.md). */
+    private static final int UNSHARED_QUANTUM_FACTOR = 16;
+
+    /** A pause of the process must not exclude a role for long. */
+    private static final long MAX_DEBT_MICROS = 50_000;
+
+    /** The steps without an event run the stores' maintenance and refresh the reports. */
+    private static final int IDLE_STEPS_PER_MS = 2;
+
+    /** Up to this many tasks, an idle step of all is too cheap to be worth skipping. */
+    private static final int MAX_POLLED_TASK_COUNT = 32;
+
+    private static final long MAX_IDLE_INTERVAL_MS = 1_000;
+
+    private enum Role {
+        /** A turn is in proportion to the input lag, so that tasks with different rates catch up together. */
+        RUNNING(16_000, 2_000),
+        /** Long turns keep a task's keys in the CPU cache, and give a commit fewer parts (journal/backlog.md). */
+        BACKLOG(8_000, 128_000),
+        RESTORING_OWNER(4_000, 2_000),
+        STANDBY(2_000, 2_000);
+
+        final long quantumMicros;
+        final long turnMicros;
+
+        Role(long quantumMicros, long turnMicros) {
+            this.quantumMicros = quantumMicros;
+            this.turnMicros = turnMicros;
+        }
+
+        boolean isProcessing() {
+            return this == RUNNING || this == BACKLOG;
+        }
+    }
+
+    private final Scheduling loop;
+    private final LongSupplier clockMs;
+    private final BooleanSupplier isBufferFull;
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<Role, RoleQueue> queuesByRole = new EnumMap<>(Role.class);
+    private final RoleQueue[] queues;
+    private int restoreFactor = 1;
+
+    /** {@code clockMs} reads the monotonic time. No task processes input while {@code isBufferFull}. */
+    TaskScheduler(Scheduling loop, LongSupplier clockMs, BooleanSupplier isBufferFull) {
+        this.loop = loop;
+        this.clockMs = clockMs;
+        this.isBufferFull = isBufferFull;
+        for (Role role : Role.values()) {
+            queuesByRole.put(role, new RoleQueue(role));
+        }
+        queues = queuesByRole.values().toArray(RoleQueue[]::new);
+    }
+
+    void addEntry(Entry entry) {
+        entries.add(entry);
+    }
+
+    void removeEntry(Entry entry) {
+        entries.remove(entry);
+        for (RoleQueue queue : queues) {
+            queue.waiting.remove(entry);
+        }
+    }
+
+    /** Runs one round, and returns whether a task still waits to process input. */
+    boolean runRound(boolean areAllDue, boolean hasRunningTask) {
+        restoreFactor = hasRunningTask ? 1 : UNSHARED_QUANTUM_FACTOR;
+        for (RoleQueue queue : queues) {
+            queue.addQuantum();
+        }
+        for (Entry entry : entries) {
+            if (areAllDue || entry.isDue()) {
+                stepEntry(entry);
+            }
+        }
+        boolean hasWaitingInput = false;
+        for (RoleQueue queue : queues) {
+            while (queue.isRunnable() && queue.deficitMicros > 0) {
+                stepEntry(queue.waiting.getFirst());
+            }
+        }
+        for (RoleQueue queue : queues) {
+            if (queue.isRunnable()) {
+                hasWaitingInput |= queue.role.isProcessing();
+                loop.scheduleStep(0);
+            }
+        }
+        return hasWaitingInput;
+    }
+
+    private void stepEntry(Entry entry) {
+        entry.isWoken = false;
+        entry.nextStepMs = loop.getNowMs()
+                + Math.min(MAX_IDLE_INTERVAL_MS, (entries.size() - MAX_POLLED_TASK_COUNT) / IDLE_STEPS_PER_MS);
+        entry.stepTask();
+        for (RoleQueue queue : queues) {
+            if (entry.equals(queue.waiting.peekFirst())) {
+                queue.finishStep();
+            }
+        }
+    }
+
+    /** The tasks that wait for one role's time. The first has the turn. */
+    private final class RoleQueue {
+        private static final double LAG_SMOOTHING_FACTOR = 1.0 / 16;
+
+        final Role role;
+        final ArrayDeque<Entry> waiting = new ArrayDeque<>();
+        long deficitMicros;
+        private double meanLag;
+        private long turnUsedMicros;
+        private boolean isDenied;
+        private boolean isTurnOver;
+        private boolean isGranted;
+        private long grantMs;
+        private long estimatedMicros;
+        private long chargedMicros;
+
+        RoleQueue(Role role) {
+            this.role = role;
+        }
+
+        boolean isRunnable() {
+            return !waiting.isEmpty() && !(role.isProcessing() && isBufferFull.getAsBoolean());
+        }
+
+        void addQuantum() {
+            long quantumMicros = role.quantumMicros * (role.isProcessing() ? 1 : restoreFactor);
+            deficitMicros = Math.max(-MAX_DEBT_MICROS, Math.min(0, deficitMicros)) + quantumMicros;
+        }
+
+        boolean requestSlice(Entry entry, long lag) {
+            if (entry.queuedRoles.add(role)) {
+                waiting.addLast(entry);
+            }
+            if (!entry.equals(waiting.getFirst())) {
+                return false;
+            }
+            if (isGranted) {
+                // A task applies a commit after it has charged its bytes.
+                chargeSlice(0);
+            }
+            isTurnOver = turnUsedMicros > 0 && turnUsedMicros >= computeTurnMicros(lag);
+            isDenied = isTurnOver || deficitMicros <= 0 || !isRunnable();
+            if (isTurnOver) {
+                meanLag += LAG_SMOOTHING_FACTOR * (lag - meanLag);
+            } else if (!isDenied && !isGranted) {
+                isGranted = true;
+                grantMs = loop.getNowMs();
+            }
+            return !isDenied;
+        }
+
+        private long computeTurnMicros(long lag) {
+            double factor = switch (role) {
+                case RUNNING -> Math.max(0.5, Math.min(2, lag / Math.max(1, meanLag)));
+                case BACKLOG -> 1;
+                default -> restoreFactor;
+            };
+            return (long) (factor * role.turnMicros);
+        }
+
+        void chargeSlice(long sliceMicros) {
+            estimatedMicros += sliceMicros;
+            long costMicros = Math.max(estimatedMicros, 1_000 * (clockMs.getAsLong() - grantMs)) - chargedMicros;
+            chargedMicros += costMicros;
+            deficitMicros -= costMicros;
+            turnUsedMicros += costMicros;
+        }
+
+        /** A first task that was denied nothing has no work left. */
+        void finishStep() {
+            if (!isDenied) {
+                waiting.removeFirst().queuedRoles.remove(role);
+                turnUsedMicros = 0;
+            } else if (isTurnOver) {
+                waiting.addLast(waiting.removeFirst());
+                turnUsedMicros = 0;
+            }
+            isDenied = false;
+            isGranted = false;
+            estimatedMicros = 0;
+            chargedMicros = 0;
+        }
+    }
+
+    /** One task's wakeups, deadlines and requests for time. Wakeups and deadlines also reach the loop. */
+    abstract static class Entry implements Scheduling {
+        private final TaskScheduler scheduler;
+        private final Set<Role> queuedRoles = EnumSet.noneOf(Role.class);
+        private @Nullable RoleQueue lastQueue;
+        private volatile boolean isWoken;
+        private long nextStepMs = Long.MIN_VALUE;
+
+        Entry(TaskScheduler scheduler) {
+            this.scheduler = scheduler;
+        }
+
+        /** Does slices of work for as long as it has some and they are granted. A denied task is stepped again. */
+        abstract void stepTask();
+
+        final boolean requestProcessing(long inputLag) {
+            return requestSlice(inputLag < Cursor.MIN_BACKLOG_OFFSETS ? Role.RUNNING : Role.BACKLOG, inputLag);
+        }
+
+        final boolean requestRestore(boolean isOwner) {
+            return requestSlice(isOwner ? Role.RESTORING_OWNER : Role.STANDBY, 0);
+        }
+
+        /** Charges the slice that was granted last. */
+        final void chargeRecords(long recordCount) {
+            chargeSlice(Math.max(MIN_SLICE_MICROS, recordCount * RECORD_MICROS));
+        }
+
+        /** Charges the slice that was granted last. */
+        final void chargeBytes(long byteCount) {
+            chargeSlice((byteCount + CHANGELOG_BYTES_PER_MICRO - 1) / CHANGELOG_BYTES_PER_MICRO);
+        }
+
+        /** Includes the task in the loop's next step, without scheduling one. */
+        final void joinNextStep() {
+            nextStepMs = Long.MIN_VALUE;
+        }
+
+        private boolean requestSlice(Role role, long lag) {
+            lastQueue = Objects.requireNonNull(scheduler.queuesByRole.get(role));
+            return lastQueue.requestSlice(this, lag);
+        }
+
+        private void chargeSlice(long sliceMicros) {
+            if (lastQueue != null) {
+                lastQueue.chargeSlice(sliceMicros);
+            }
+        }
+
+        private boolean isDue() {
+            return getNowMs() >= nextStepMs || isWoken;
+        }
+
+        @Override
+        public final long getNowMs() {
+            return scheduler.loop.getNowMs();
+        }
+
+        @Override
+        public final void scheduleStep(long delayMs) {
+            nextStepMs = Math.min(nextStepMs, getNowMs() + Math.min(delayMs, MAX_IDLE_INTERVAL_MS));
+            scheduler.loop.scheduleStep(delayMs);
+        }
+
+        @Override
+        public final void wake() {
+            isWoken = true;
+            scheduler.loop.wake();
+        }
+    }
+}
