@@ -133,6 +133,7 @@ final class ActiveTask implements Participant {
             return true;
         }
         migration.advance();
+        store.setInputLag(execution.getInputLag());
         if (!Backpressure.admitWrite(store, host)) {
             return false;
         }
