@@ -39,6 +39,7 @@ public final class WorkerHealth {
             Stall stall = copy.stall();
             if (stall != null
                     && stall.cause() != Stall.Cause.BACKLOG
+                    && stall.cause() != Stall.Cause.HANDOVER
                     && (stall.durationMs() > progressTimeoutMs || isUnready(copy))) {
                 return Optional.of("task " + copy.partition() + " is " + copy.phase() + " and has not advanced for "
                         + stall.durationMs() + " ms: " + stall.cause() + ": " + stall.detail());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.WorkerReport;
+import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -30,6 +31,14 @@ class WorkerMonitoringTest {
         }
         assertThat(health.findReadinessProblem(createStatus(0, 100, PhaseName.RUNNING)))
                 .isEmpty();
+    }
+
+    @Test
+    void isReadyWhileATaskWaitsForAHandover() {
+        WorkerStatus running = createStatus(0, 0, PhaseName.RUNNING);
+        CopyReport waiting = running.report().copies().get(0).withStall(new Stall(Stall.Cause.HANDOVER, "", 60_000));
+
+        assertThat(health.findReadinessProblem(createStatus(0, 0, waiting))).isEmpty();
     }
 
     @Test
@@ -65,7 +74,10 @@ class WorkerMonitoringTest {
     }
 
     private static WorkerStatus createStatus(long unresponsiveMs, long stalledMs, PhaseName phase) {
-        CopyReport copy = new CopyReport(3, phase, 10, 0, 42, null, false, 0, 0);
+        return createStatus(unresponsiveMs, stalledMs, new CopyReport(3, phase, 10, 0, 42, null, false, 0, 0));
+    }
+
+    private static WorkerStatus createStatus(long unresponsiveMs, long stalledMs, CopyReport copy) {
         return new WorkerStatus(
                 new WorkerId(new UUID(1, 1), new UUID(2, 2)),
                 true,

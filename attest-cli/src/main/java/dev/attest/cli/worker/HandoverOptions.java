@@ -50,7 +50,7 @@ final class HandoverOptions {
                 ? null
                 : GroupStart.checkGroup(connection, job.inputTopic, groupId).orElse(null);
         RunningWorker worker = starter.apply(Payments.createApplication(
-                job.inputTopic, job.outputTopic, job.window, job.partitioner, groupId != null || awaitsCutover));
+                job.inputTopic, job.outputTopic, job.window, job.partitioner, groupStart != null || awaitsCutover));
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover);
         }
