@@ -7,7 +7,7 @@ The simulation replaces `log.kafka`, and directed tests found four endless stall
 | Trigger | Cause | Change |
 | --- | --- | --- |
 | The wall clock steps back | Kafka's network classes and our timers read it | One monotonic `Time`. The admin client cannot take one, so workers no longer use it |
-| A leader is cut off from the controller | It answers with empty fetches and old metadata, so nothing asked for a refresh | The broker list is probed every 2 s at three brokers in turn. An idle cursor refreshes the leaders every 5 s |
+| A leader is cut off from the controller | It answers with empty fetches and old metadata, so nothing asked for a refresh | The broker list is probed every 2 s at three brokers in turn. An idle cursor refreshes the leaders every 5 s, or every 10 ms per partition of its fetcher's topics: with 5 s at 2,048 partitions, metadata requests were 4% of a broker's profile |
 | Brokers exchange addresses | Kafka's client knows a connection by its broker ID alone | A connection whose address is outdated, or that gets routing errors for a second, is reopened |
 | Authentication fails briefly | It was fatal for all cursors | It is a failed connection, except for requests before a first answer |
 

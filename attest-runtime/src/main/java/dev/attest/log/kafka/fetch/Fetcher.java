@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataSnapshot;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -35,6 +36,9 @@ public final class Fetcher implements AutoCloseable {
 
     /** A former leader that has missed the election answers like the leader of a partition without new records. */
     private static final long IDLE_METADATA_AGE_MS = 5_000;
+
+    /** A refresh describes whole topics. The probes of the broker list find a fenced broker without it. */
+    private static final long IDLE_METADATA_AGE_MS_PER_PARTITION = 10;
 
     private record Deferral(long endNanos, CompletableFuture<@Nullable Void> completion) {}
 
@@ -126,13 +130,22 @@ public final class Fetcher implements AutoCloseable {
         return deadlineMs;
     }
 
+    private long computeIdleMetadataAgeMs() {
+        Cluster cluster = connections.getMetadata().fetch();
+        long partitionCount = 0;
+        for (String topic : cluster.topics()) {
+            partitionCount += cluster.partitionsForTopic(topic).size();
+        }
+        return Math.max(IDLE_METADATA_AGE_MS, IDLE_METADATA_AGE_MS_PER_PARTITION * partitionCount);
+    }
+
     private long sendRequests(Pacing pacing, long nowMs) {
         Map<Node, List<Demand>> demandsByBroker = new HashMap<>();
         List<Demand> demands = queues.listDemands();
         nextRoutingNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(queues.getCursorCount() / ROUTED_CURSORS_PER_MS);
         long deadlineMs = queues.isCongested() ? nowMs + EVICTION_CHECK_INTERVAL_MS : Long.MAX_VALUE;
-        long idleLimitMs = nowMs - IDLE_METADATA_AGE_MS;
+        long idleLimitMs = nowMs - computeIdleMetadataAgeMs();
         boolean isMetadataOld = connections.getMetadata().lastSuccessfulUpdate() < idleLimitMs;
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;
