@@ -52,15 +52,16 @@ machine was loaded. For slow replication, followers fetched every 40 ms.
 | Brokers | One ID: p50, p99, ms | Two IDs |
 | --- | --- | --- |
 | Fast, one window of 30 s | 90, 197 | 91, 193 |
-| Slow, consecutive windows of 20 s | 449, 583; 451, 595 | 397, 485; 399, 495 |
+| Slow, consecutive windows of 20 s | 449, 583; 451, 595; 449, 579 | 397, 485; 399, 495; 397, 487 |
 
 On the fast brokers the commit threads used 0.97 s of CPU in both workers, and the task threads 1.19 and 1.26 s. On the slow
 ones the period fell from 209 to 104 ms. The traced phases explain all but about 215 ms of both waits, which count from the
 input's timestamp and so include its own slow appends.
 
-**At the full shape there was no clear gain**, in one run each on brokers that were busier than before: 353 and 787 ms at
-R = 58 ms (6.1 R and 13.6 R), against 367 and 749 ms at R = 51 ms for cf5b364 (7.2 R and 14.7 R). The targets of 5 R and
-10 R are missed. These are the medians of all workers' traces:
+**At the full shape the gain is within the noise**, in single runs on brokers that were busier than before: 353 and 787 ms
+at R = 58 ms (6.1 R and 13.6 R), and 335 and 639 ms at R = 55 ms with half as many input producers,
+against 367 and 749 ms at R = 51 ms for cf5b364 (7.2 R and 14.7 R). The targets of 5 R and
+10 R are missed. These are the medians of all workers' traces in the first run:
 
 | Phase | p50, ms | p90, ms | p50 in R |
 | --- | --- | --- | --- |
