@@ -30,7 +30,9 @@ the worker's tasks.
 The heartbeat leader is believed if it is within 2 s of what the worker expects. Otherwise up to three leaders are asked,
 and two that agree decide. Always asking three would fill changelogs, which are kept for a week, whenever one producer has
 a bad clock. Left open: a worker and the heartbeat leader that are wrong by the same amount, and applications whose
-partitions have fewer than three leaders, where the worker breaks a tie or a single broker decides.
+partitions have fewer than three leaders, where the worker breaks a tie or a single broker decides. A single one that was 8 days
+fast let 1,000 of 1,000 retries pass, so beyond a day of disagreement only the earlier time counts as passed, and later records wait.
+A lower limit would stop small applications whose worker has the wrong time zone.
 
 ## Stamps of an untimed input
 

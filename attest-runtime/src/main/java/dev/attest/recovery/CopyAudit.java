@@ -5,12 +5,16 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.task.Verdict;
 import dev.attest.task.Verdict.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Predicts the verdict on a stopped worker's copy, without a claim or a barrier. */
@@ -22,16 +26,34 @@ public final class CopyAudit {
             return new Verdict(Kind.HALT, "the changelog has only " + source.getPartitionCount() + " partitions");
         }
         TaskIdentity identity = source.getIdentity(partition);
-        TaskReport report = isDeep ? inspector.verifyTaskContent(identity) : inspector.verifyTask(identity);
+        List<DigestMigration> audits = new ArrayList<>();
+        TaskReport report =
+                isDeep ? inspector.verifyTaskContent(identity, audits::add) : inspector.verifyTask(identity);
         if (report.evidence().kind() == Evidence.Kind.FOREIGN) {
             return new Verdict(Kind.HALT, report.evidence().detail());
         }
         try {
-            return compareWithLog(report, source, partition);
+            Verdict verdict = compareWithLog(report, source, partition);
+            if (verdict.kind() != Kind.REBUILD) {
+                audits.forEach(audit -> compareEntries(audit, source, partition));
+            }
+            return verdict;
         } catch (CorruptionException e) {
             return new Verdict(Kind.REBUILD, String.valueOf(e.getMessage()));
         } catch (LogDamageException e) {
             return new Verdict(Kind.HALT, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Does nothing for a copy whose oldest entries the changelog no longer has. */
+    private static void compareEntries(DigestMigration audit, ChangelogSource source, int partition) {
+        if (audit.getStartOffset() >= source.getOffsets(partition).start()) {
+            AtomicBoolean hasEnded = new AtomicBoolean();
+            source.readCommits(
+                    partition,
+                    audit.getStartOffset(),
+                    0,
+                    commit -> hasEnded.set(hasEnded.get() || audit.addCommit(commit.record())));
         }
     }
 

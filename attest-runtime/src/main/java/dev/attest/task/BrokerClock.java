@@ -32,6 +32,9 @@ public final class BrokerClock {
     private static final long TOLERANCE_MS = 2_000;
     private static final int MAX_BROKER_COUNT = 3;
 
+    /** Beyond this difference from the worker, a broker is not believed alone if others lead the application's partitions too. */
+    private static final long MAX_UNCONFIRMED_OFFSET_MS = 86_400_000;
+
     private record Reading(long brokerTimeMs, long workerTimeMs) {}
 
     private final Log log;
@@ -92,6 +95,15 @@ public final class BrokerClock {
             var unused = probe.whenComplete((timeMs, failure) -> selectTime(probes, startMs, result));
         }
         return result.thenApply(timeMs -> {
+            if (probes.size() == 1 && Math.abs(timeMs - startMs) > MAX_UNCONFIRMED_OFFSET_MS && countLeaders() > 1) {
+                // The earlier time has passed whichever clock is right, so only the records that they judge differently
+                // wait.
+                latest = new Reading(Math.min(timeMs, startMs), startMs);
+                throw new LogException(
+                        "The clock of the only leader of the changelog minus this worker's is " + (timeMs - startMs)
+                                + " ms; correct one of them",
+                        null);
+            }
             if (!isExpected(timeMs, startMs)) {
                 offsetMs = timeMs - startMs;
                 LOGGER.warn(
@@ -126,6 +138,14 @@ public final class BrokerClock {
                     .toList();
             result.completeExceptionally(new LogException("Too few brokers have given their time: " + failures, null));
         }
+    }
+
+    private long countLeaders() {
+        return description.get().topics().values().stream()
+                .flatMap(topic -> topic.leaders().stream())
+                .filter(leader -> leader >= 0)
+                .distinct()
+                .count();
     }
 
     private boolean isExpected(long timeMs, long startMs) {

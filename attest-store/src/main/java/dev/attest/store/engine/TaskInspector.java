@@ -2,6 +2,7 @@ package dev.attest.store.engine;
 
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskIdentity;
@@ -13,12 +14,15 @@ import dev.attest.store.io.FileSystem;
 import dev.attest.store.kv.KeyValueTable;
 import dev.attest.store.set.WindowedSetFactory;
 import dev.attest.store.table.TableSummary;
+import dev.attest.store.table.WindowedSetTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,17 +45,22 @@ public final class TaskInspector {
     /** Checks the manifest and the length and footer of each file, and accepts any cluster ID and topic ID. */
     public TaskReport inspectTask(int partition) {
         return checkTask(
-                partition, actual -> new TaskIdentity(actual.clusterId(), actual.changelogTopicId(), partition), false);
+                partition, actual -> new TaskIdentity(actual.clusterId(), actual.changelogTopicId(), partition), null);
     }
 
     /** Returns the evidence that a worker would find for {@code identity}. */
     public TaskReport verifyTask(TaskIdentity identity) {
-        return checkTask(identity.partition(), actual -> identity, false);
+        return checkTask(identity.partition(), actual -> identity, null);
     }
 
     /** Like {@link #verifyTask}, but also reads every block and, if the state is complete, recomputes the digests. */
     public TaskReport verifyTaskContent(TaskIdentity identity) {
-        return checkTask(identity.partition(), actual -> identity, true);
+        return verifyTaskContent(identity, audit -> {});
+    }
+
+    /** {@code onAudit} receives the comparison with the changelog that a set with entries of format version 1 still needs. */
+    public TaskReport verifyTaskContent(TaskIdentity identity, Consumer<DigestMigration> onAudit) {
+        return checkTask(identity.partition(), actual -> identity, onAudit);
     }
 
     /**
@@ -83,7 +92,11 @@ public final class TaskInspector {
         }
     }
 
-    private TaskReport checkTask(int partition, Function<TaskIdentity, TaskIdentity> expectedIdentity, boolean isDeep) {
+    /** Reads every block unless {@code onAudit} is null. */
+    private TaskReport checkTask(
+            int partition,
+            Function<TaskIdentity, TaskIdentity> expectedIdentity,
+            @Nullable Consumer<DigestMigration> onAudit) {
         TaskDirectory directory = new TaskDirectory(fileSystem, applicationDirectory, partition);
         List<BlockFile> files = new ArrayList<>();
         AtomicReference<TaskReport.@Nullable Content> content = new AtomicReference<>();
@@ -95,11 +108,13 @@ public final class TaskInspector {
                     return file;
                 });
                 state.verifyDigest();
-                if (isDeep) {
+                if (onAudit != null) {
                     files.forEach(
                             file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
                     if (manifest.range().isComplete()) {
                         state.getStores().forEach(store -> store.table().verifyContent());
+                        Optional.ofNullable(TaskMigration.startMigration(state, WindowedSetTable::startAudit))
+                                .ifPresent(onAudit);
                     }
                 }
                 content.set(state.describeContent(manifest.identity()));

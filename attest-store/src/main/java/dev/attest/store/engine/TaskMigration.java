@@ -9,16 +9,22 @@ import dev.attest.store.table.WindowedSetTable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The migrations of a task's windowed sets, by store name, as of the commit {@code end}. */
 record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> sets) implements DigestMigration {
     /** Returns null if no set is ready for one. */
     static @Nullable TaskMigration startMigration(TaskState state) {
+        return startMigration(state, WindowedSetTable::startMigration);
+    }
+
+    static @Nullable TaskMigration startMigration(
+            TaskState state, Function<WindowedSetTable, WindowedSetTable.@Nullable Migration> starter) {
         Map<String, WindowedSetTable.Migration> sets = new HashMap<>();
         for (TaskState.Store store : state.getStores()) {
             WindowedSetTable.Migration migration =
-                    store.table() instanceof WindowedSetTable set ? set.startMigration() : null;
+                    store.table() instanceof WindowedSetTable set ? starter.apply(set) : null;
             if (migration != null) {
                 sets.put(store.definition().name(), migration);
             }

@@ -197,6 +197,19 @@ final class SetTable implements WindowedSetTable {
     }
 
     @Override
+    public @Nullable Migration startAudit() {
+        if (state.hasDigests()) {
+            return null;
+        }
+        BucketLayout buckets = state.getOrCreateBuckets();
+        Tally held = runs.getRuns().stream()
+                .map(run -> run.scanDigests(buckets, hasher, () -> {}).combineBuckets(buckets))
+                .reduce(Tally.ZERO, Tally::plus);
+        return new SetMigration(
+                buckets, hasher, logged -> held.verifyEquals(logged, "compared with the changelog, " + subject));
+    }
+
+    @Override
     public void openBuffer(StoreDefinition definition) {
         dropBuffer();
         buffer = new SetBuffer(this, memtable, hasher, state, definition.windowSeconds());

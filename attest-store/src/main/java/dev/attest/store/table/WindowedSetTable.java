@@ -24,6 +24,10 @@ public interface WindowedSetTable extends Table {
     @Nullable
     Migration startMigration();
 
+    /** Returns a comparison of a table without memtables with the changelog, or null if commits cover its digests. Reads all runs. */
+    @Nullable
+    Migration startAudit();
+
     /** Returns the view through the uncommitted layers, after {@link #openBuffer}. */
     WindowedSetBuffer getBuffer();
 

@@ -170,6 +170,21 @@ class WrongRunsTest {
     }
 
     @Test
+    void deepAuditComparesACopyOfVersion1WithTheChangelog() throws IOException {
+        writeRuns(FormatVersion.V1);
+        assertThat(runAudit()).isTrue();
+        replaceStore(0, readStore(0).selectRuns(List.of(0, 2), List.of(0, 2)));
+        assertThatThrownBy(this::runAudit)
+                .hasMessageContaining("compared with the changelog, windowed set seen has 2 entries");
+    }
+
+    private boolean runAudit() {
+        List<DigestMigration> audits = new ArrayList<>();
+        new TaskInspector(new LocalFileSystem(), path).verifyTaskContent(IDENTITY, audits::add);
+        return log.stream().anyMatch(commit -> audits.get(0).addCommit(commit.record()));
+    }
+
+    @Test
     void migrationRefusesACopyOfVersion1ThatLacksARun() throws IOException {
         writeRuns(FormatVersion.V1);
         replaceStore(0, readStore(0).selectRuns(List.of(0, 2), List.of(0, 2)));
