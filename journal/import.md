@@ -105,7 +105,7 @@ boundaries. A total replaces an earlier one, so a file waits at its first total 
 52 M IDs and 3 M totals on 16 partitions took 2 minutes, including a kill of the command and one of the worker; 260,000
 sampled payments were all duplicates with the right totals. On 2,048 new partitions, 8 M IDs and 3 M totals took 145 s
 (80,000 samples right). About 50 s passed before the first row, one flush took 39 s, and the rest ran at about 200,000 rows/s.
-The slow flushes were not traced.
+See [2,048 partitions](#2048-partitions).
 
 **A timeout after topic creation** in the first `bench throughput --imported-ids` run on 2,048 partitions did not recur in
 two runs of 01ab685. The likely cause: a topic is listed at once, but the broker took 29 to 52 s to create the worker's
@@ -114,3 +114,26 @@ two runs of 01ab685. The likely cause: a topic is listed at once, but the broker
 
 **The worker's option names** are constants that picocli's annotations and the fast parser share. Reading the annotations by
 reflection would also remove the parser's `switch`, but took 35-45 ms of CPU (3 runs, without a class archive).
+
+## 2,048 partitions
+
+A flight recording of an import of 9 M rows showed its senders blocked for 68 of 105 s, all during the first 170 MB. That is
+when the broker first touches each partition's two sparse index files of 10 MiB, and the disk's read-ahead of 8 MiB loads their
+zeros ([many partitions](many-partitions.md)). The broker itself was not profiled. The producer's thread also spent 70% of its
+samples visiting partitions, and senders waited 12 s in total behind the lookup of the workers' positions.
+
+New internal topics now size their indexes by their segments (256 KiB). The producer uses the system's socket buffer and requests
+of 4 MiB, only one sender waits for the lookup, and slow checkpoints are repeated less often. These were not timed apart.
+
+One new broker, cold JVMs, 32 cores with a load of 25 to 200; from the command's start until the last commit:
+
+| Rows | Workers | Before | After |
+| --- | --- | --- | --- |
+| 9 M in 5 files | 1, with 3 threads before and 4 after | 105 s | 35 s |
+| 33 M in 17 files | 4, with 2 threads | 59 s | 33 s and 28 s |
+
+That is 1.0 to 1.2 M rows/s, short of the target of 2 M. About 10 s pass before the first checkpoint. In one further run the
+command then sent 17 M rows in 6 s, and its single worker needed 5.5 µs of CPU per row, so 2 M rows/s need about 11 worker cores.
+
+Eight producers, each for a range of partitions, were meant to let the broker work in parallel. The one run took 56 s under a higher
+load, and showed no gain, so they were dropped.
