@@ -175,7 +175,8 @@ public final class ChangelogSource implements AutoCloseable {
                 if (unreadable == UnreadableRecords.THROW) {
                     throw e;
                 }
-                offset = Math.max(offset + 1, commits.getPosition());
+                // The record that has failed can be the first part of a commit that follows a torn one.
+                offset = Math.max(offset + 1, commits.getPosition() - 1);
             }
         }
     }
