@@ -13,7 +13,7 @@
 
 The suspicion is written at half the timeout, so its refutation overlaps the other half. The order in the log decides the race between refutation and verdict, with an incarnation number as in SWIM. All readers therefore agree, the suspect included.
 
-Watchers are three ring neighbors, not the successors. A worker with 13 tasks has up to 13 successors, which would be 260 pings a second instead of 60, and new handshakes after every move. The price is the 1 R of the report after a kill. The watcher starts the fence during that append, so the abort and its markers do not pay it.
+Watchers are three ring neighbors, not the successors. A worker with 13 tasks has up to 13 successors, which would be 260 pings a second instead of 30, and new handshakes after every move. The price is the 1 R of the report after a kill. The watcher starts the fence during that append, so the abort and its markers do not pay it.
 
 A worker that is cut off from Kafka alone keeps sending pings, and is replaced after 1 s as before. Letting it stop its pings when an append is late would turn every slow broker into a wave of suspicions that are slow to refute.
 
@@ -40,11 +40,50 @@ The first input fetch also left the path. A prefetched cursor is used only if it
 
 ## Timeouts
 
-On 160 machines, pauses of 150 ms or more numbered 46 in the workers' first minute, the longest 255 ms, and two in the following 20 worker-hours. So the first minute has one more ping interval, and its first seconds have more.
+On 160 machines, pauses of 150 ms or more numbered 46 in the workers' first minute, the longest 255 ms, and two in the following 20 worker-hours. So the first minute has one more ping interval, and pings do not count in its first 5 s. A doubled timeout until 8 s was removed: it made one stall 0.81 s instead of 0.45 s, and the cold start below gave no wrong verdict at 350 ms.
 
 A worker scores the reports about itself, because only it knows whether they were needless. A pause or isolation of over 1 s adds nothing: no timeout would have covered it.
 
 Two wrong guesses, both found by `PeerVerdictTest`:
 
-- A silence was taken to have ended when it was below half the timeout. But each refutation raises the timeout, so one silence raised a suspicion at every step: 70 records for two workers instead of under 16.
+- A silence was taken to have ended when it was below half the timeout. But each refutation raises the timeout, so one silence raised a suspicion at every step: 70 records for two workers.
 - A worker that resumes usually reads the suspicion first, and refutes it too late. It then ignored the verdict as outdated, and kept its short timeout in four of five seeds.
+
+## On 160 machines
+
+400,000 events/s, 12 brokers, R = 47 ms, a steady p99 of 850 ms, 86 million results checked. This run had suspicions, successors, the parallel fence and the prefetch, and one transactional ID. Three kills stalled for 1.4 to 1.8 s, two pauses for 1.4 and 2.4 s, and a kill of a tenth of the workers for 2.6 s. The four changes were not timed separately.
+
+No verdict was wrong. Of 185 refuted suspicions, 174 came in the first 45 s, while cold brokers were up to 30 s behind.
+
+| Step after a kill | Typical ms | Cause | Change |
+| --- | --- | --- | --- |
+| Report read | 110 to 270 | an append to the control partition takes 2 to 3 R | |
+| Claim | 80 to 130; a worker's second claim 160 to 260 | a connection has one request in flight, and starting the fence delayed the second claim by about 10 ms | all claims first, and a linger of 3 ms |
+| Fence, from the same start | 200 to 450; after a pause 130 to 260 | probably the victim's last commit, whose markers must be written before an abort | the watcher starts it; standbys keep the connections open |
+| Barrier | 40 to 120 | | |
+| Wait for the thread's transaction | 0 to 400 | | a spare transactional ID |
+| First transaction | 200 to 850 | | |
+
+Sixty pings a second cost 0.020 of a worker's 0.158 cores. Now only one of three watchers gets the full rate, which halves the pings.
+
+With three transactional IDs per session (R = 58 ms), the wait for the thread's transaction was mostly gone and the first transaction took 120 to 290 ms. The fence became the longest step: among the successors of one worker it ended after 120 to 630 ms, and the slowest sets the stall (1.0 and 1.8 s after kills, 1.8 s after a pause). So the watchers now write the tombstones of all the dead worker's claims, and a successor continues at its own fence or at that tombstone.
+
+## On one machine
+
+Three brokers, three workers with two cores, 2,500 events/s each, small state, results checked. Other work kept the load average at 15 to 65. Every victim was in its first minute, so its timeout was 350 ms.
+
+| Stall, s: median (range), n = 5 | |
+| --- | --- |
+| Kill of a worker | 0.15 (0.15 to 0.21) |
+| Kill of the coordinator | 0.14 (0.14 to 0.20) |
+| Pause | 0.52 (0.50 to 0.63) |
+| Rolling restart: moved tasks; other tasks | 0.19 (0.18 to 0.21); 0.19 (0.15 to 0.23) |
+
+## Broker failures
+
+Three brokers and three workers on one overloaded machine, with three plain transactional producers beside them. Each broker was killed once and restarted. No task moved, in these or in three more kills.
+
+| Longest wait, s | First | Second | Third |
+| --- | --- | --- | --- |
+| A result | 4.06 | 5.82 | 6.75 |
+| A plain producer's commit | 3.80 to 3.90 | 5.46 to 6.05 | 6.62 to 7.17 |

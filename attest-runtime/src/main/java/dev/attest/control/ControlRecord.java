@@ -17,11 +17,12 @@ public sealed interface ControlRecord {
     /**
      * The coordinator's decision for one task; the latest one counts.
      *
-     * <p>The owner claims as soon as every live claim of another worker is tombstoned or in {@code revokedClaims}, and
+     * <p>The owner's claim becomes exclusive once every earlier one is tombstoned, or in {@code revokedClaims} and fenced. It
      * then restores whatever it lacks. Any other worker that holds a claim releases it. A worker that is not named
      * closes its copy and keeps the files.
      *
-     * @param standbys the workers that keep a copy up to date, targets of planned moves included
+     * @param standbys the workers that keep a copy up to date, targets of planned moves included, in the order of
+     *     their {@link Succession}
      * @param revokedClaims the offsets of the claims whose sessions the owner may fence
      * @param target the planned owner and then the planned standbys, or empty if they are the actual ones. It must be
      *     empty at feature level 1

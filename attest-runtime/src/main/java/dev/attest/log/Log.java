@@ -48,6 +48,9 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Void> fence(UUID sessionId);
 
+    /** A hint that a fence of the session and an append to {@code changelog} can become urgent. It changes nothing. */
+    default void prepareTakeover(TopicPartition changelog, UUID sessionId) {}
+
     /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
 

@@ -7,10 +7,9 @@ import dev.attest.runtime.WorkerSettings;
  * its code, and by one ping interval for each point that suspicions and wrong verdicts add to a {@link FailureScore}.
  */
 final class AdaptiveTimeout {
-    /** The ages, from the first claim, up to which pings do not count, the timeout is doubled, and it has one more interval. */
-    private static final long MIN_AGE_MS = 4_000;
+    /** The ages, from the first claim, up to which pings do not count, and the timeout has one more interval. */
+    private static final long MIN_AGE_MS = 5_000;
 
-    private static final long DOUBLED_AGE_MS = 8_000;
     private static final long EXTENDED_AGE_MS = 60_000;
     private static final long HALF_LIFE_MS = 120_000;
 
@@ -49,7 +48,6 @@ final class AdaptiveTimeout {
             return 0;
         }
         long intervalCount = Math.round(score.getPoints(nowMs)) + (ageMs < EXTENDED_AGE_MS ? 1 : 0);
-        return settings.failureTimeoutMs() * (ageMs < DOUBLED_AGE_MS ? 2 : 1)
-                + intervalCount * settings.getPingIntervalMs();
+        return settings.failureTimeoutMs() + intervalCount * settings.getPingIntervalMs();
     }
 }

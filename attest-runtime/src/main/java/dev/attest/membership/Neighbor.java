@@ -22,9 +22,11 @@ final class Neighbor implements AutoCloseable {
     private static final long UNREACHABLE_TIMEOUT_MS = 5_000;
 
     private final WorkerId id;
+    private final long pingIntervalMs;
     private final MembershipContext context;
     private final Scheduling scheduling;
     private final Reconciler reconciler;
+    private final DeadClaimRemover remover;
     private final PeerWatch watch;
     private long connectedMs;
 
@@ -35,17 +37,23 @@ final class Neighbor implements AutoCloseable {
     private long suspectedMs;
     private long verdictMs;
 
-    Neighbor(WorkerId id, MembershipContext context) {
+    Neighbor(WorkerId id, long pingIntervalMs, DeadClaimRemover remover, MembershipContext context) {
+        this.remover = remover;
+        this.pingIntervalMs = pingIntervalMs;
         this.id = id;
         this.context = context;
         scheduling = context.scheduling();
         reconciler = new Reconciler(context.ownership().writer(), context.control(), scheduling);
         connectedMs = scheduling.getNowMs();
-        watch = context.peers().watchWorker(id, context.settings().getPingIntervalMs(), scheduling::wake);
+        watch = context.peers().watchWorker(id, pingIntervalMs, scheduling::wake);
     }
 
     WorkerId getId() {
         return id;
+    }
+
+    long getPingIntervalMs() {
+        return pingIntervalMs;
     }
 
     boolean isConnected() {
@@ -64,39 +72,50 @@ final class Neighbor implements AutoCloseable {
      * Appends the report that is due.
      *
      * @param observedMs the time since the last pause of this process
-     * @param isIsolated whether all of several neighbors are silent, which points to this worker's own network
+     * @param isolatedMs the time for which all of several neighbors have been silent, or 0
      */
-    void poll(long observedMs, boolean isIsolated) {
+    void poll(long observedMs, long isolatedMs) {
         PeerWatch.State state = watch.getState();
         connectedMs = state == PeerWatch.State.CONNECTED ? scheduling.getNowMs() : connectedMs;
         Endpoints endpoints = context.control().getEndpoints();
         Endpoint record = endpoints.findRecord(id);
+        if (suspicion != null && record != null && record.status() == Endpoint.Status.SILENT) {
+            suspicion = null;
+            remover.startRemovals(id);
+        }
         if (!reconciler.pollReady() || record == null || endpoints.isReportedDead(id)) {
             return;
         }
         if (state == PeerWatch.State.ENDED && endpoints.isEndObservable(id)) {
             reconciler.append(record.withStatus(Endpoint.Status.ENDED));
-            context.ownership().startFences(id, context.taskCount());
+            remover.startRemovals(id);
         } else if (state == PeerWatch.State.CONNECTED && record.timeoutMs() > 0) {
-            reportSilence(record, observedMs, isIsolated);
+            reportSilence(record, observedMs, isolatedMs);
         }
     }
 
-    private void reportSilence(Endpoint record, long observedMs, boolean isIsolated) {
+    private void reportSilence(Endpoint record, long observedMs, long isolatedMs) {
         long nowMs = scheduling.getNowMs();
-        long timeoutMs = Math.max(record.timeoutMs(), context.settings().failureTimeoutMs());
+        long extensionMs = 3 * (pingIntervalMs - context.settings().getPingIntervalMs());
+        long minTimeoutMs = context.settings().failureTimeoutMs() + extensionMs;
+        long timeoutMs = Math.max(record.timeoutMs() + extensionMs, minTimeoutMs);
         long silenceMs = watch.getSilenceMs();
         long silentSinceMs = nowMs - Math.min(silenceMs, observedMs);
-        if (silenceMs < context.settings().failureTimeoutMs() / 2) {
+        if (silenceMs < minTimeoutMs / 2) {
             isSilenceExplained = false;
             suspicion = null;
         }
         if (isSilenceExplained || !scheduling.hasReached(silentSinceMs + timeoutMs / 2)) {
             return;
         }
-        if (isIsolated || (suspicion != null && suspicion.incarnation() != record.incarnation())) {
+        if (suspicion != null && suspicion.incarnation() != record.incarnation()) {
             isSilenceExplained = true;
         } else if (suspicion == null) {
+            if (extensionMs > 0 && isolatedMs >= context.settings().failureTimeoutMs() / 2) {
+                // A failure of the whole network should raise one suspicion per worker, not three.
+                isSilenceExplained = isolatedMs >= context.settings().getHeartbeatTimeoutMs();
+                return;
+            }
             suspicion = record.withStatus(Endpoint.Status.SUSPECTED);
             suspectedMs = nowMs;
             verdictMs = Long.MAX_VALUE;
@@ -107,7 +126,9 @@ final class Neighbor implements AutoCloseable {
         } else {
             // The refutation needs about as long as the suspicion did.
             verdictMs = Math.min(verdictMs, nowMs + Math.max(timeoutMs / 3, nowMs - suspectedMs));
-            if (scheduling.hasReached(Math.max(verdictMs, silentSinceMs + timeoutMs))) {
+            // Neighbors that fall silent together point to this worker's own network.
+            boolean hasHeardAnother = isolatedMs < silenceMs - pingIntervalMs * 3 / 2;
+            if (scheduling.hasReached(Math.max(verdictMs, silentSinceMs + timeoutMs)) && hasHeardAnother) {
                 reconciler.append(suspicion.withStatus(Endpoint.Status.SILENT));
                 LOGGER.info("Worker {} has sent no ping for {} ms, and has not refuted the suspicion", id, silenceMs);
             }

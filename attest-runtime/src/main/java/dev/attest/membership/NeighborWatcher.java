@@ -4,7 +4,9 @@ import dev.attest.control.Endpoints;
 import dev.attest.control.WorkerId;
 import dev.attest.runtime.Loop;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Watches the next workers on a ring, each as a {@link Neighbor}. Every worker learns of a failure from the control
@@ -13,10 +15,14 @@ import java.util.List;
 final class NeighborWatcher {
     private static final int NEIGHBOR_COUNT = 3;
 
+    /** Only the first neighbor pings at the full rate. The others are watched in case their first watcher fails too. */
+    private static final int BACKUP_INTERVAL_FACTOR = 4;
+
     /** Keeps the handshakes with new neighbors out of the failover that a change of the ring often starts. */
     private static final long SELECTION_DELAY_MS = 500;
 
     private final MembershipContext context;
+    private final DeadClaimRemover remover;
     private final List<Neighbor> neighbors = new ArrayList<>();
     private long selectedOffset = -1;
     private long selectionMs = Long.MAX_VALUE;
@@ -25,6 +31,7 @@ final class NeighborWatcher {
 
     NeighborWatcher(MembershipContext context) {
         this.context = context;
+        remover = new DeadClaimRemover(context);
     }
 
     /** Appends the reports that are due, and returns for how long this worker has been paused or has heard nobody. */
@@ -43,8 +50,9 @@ final class NeighborWatcher {
             }
         }
         for (Neighbor neighbor : neighbors) {
-            neighbor.poll(nowMs - pauseEndMs, connectedCount > 1 && minSilenceMs > pingIntervalMs * 3 / 2);
+            neighbor.poll(nowMs - pauseEndMs, connectedCount > 1 ? minSilenceMs : 0);
         }
+        remover.pollRemovals();
         selectNeighborsIfDue(nowMs);
         return Math.max(gapMs, minSilenceMs);
     }
@@ -59,14 +67,17 @@ final class NeighborWatcher {
             return;
         }
         selectionMs = Long.MAX_VALUE;
-        List<WorkerId> missing = new ArrayList<>(endpoints.listNeighbors(context.worker(), NEIGHBOR_COUNT));
+        Map<WorkerId, Long> missing = new LinkedHashMap<>();
+        for (WorkerId id : endpoints.listNeighbors(context.worker(), NEIGHBOR_COUNT)) {
+            missing.put(id, context.settings().getPingIntervalMs() * (missing.isEmpty() ? 1 : BACKUP_INTERVAL_FACTOR));
+        }
         for (Neighbor neighbor : List.copyOf(neighbors)) {
-            if (!missing.remove(neighbor.getId())) {
+            if (!missing.remove(neighbor.getId(), neighbor.getPingIntervalMs())) {
                 neighbor.close();
                 neighbors.remove(neighbor);
             }
         }
-        missing.forEach(id -> neighbors.add(new Neighbor(id, context)));
+        missing.forEach((id, intervalMs) -> neighbors.add(new Neighbor(id, intervalMs, remover, context)));
     }
 
     /** Returns the neighbors to which there has been no connection for several seconds. */

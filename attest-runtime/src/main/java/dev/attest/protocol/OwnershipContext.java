@@ -19,18 +19,4 @@ public record OwnershipContext(WorkerId worker, ControlView control, ControlWrit
                                 || claim.value().worker().equals(worker)
                                 || placement.value().revokedClaims().contains(claim.offset()));
     }
-
-    /**
-     * Starts to abort the transactions of {@code ended} while the report of its end is still being appended. This only
-     * shortens the fences of its successors; no claim relies on it.
-     */
-    public void startFences(WorkerId ended, int taskCount) {
-        for (int partition = 0; partition < taskCount; partition++) {
-            for (Logged<ControlRecord.Claim> claim : control.getTask(partition).claims()) {
-                if (claim.value().worker().equals(ended)) {
-                    var unused = fencer.fence(claim.value().sessionId());
-                }
-            }
-        }
-    }
 }

@@ -22,7 +22,7 @@ public final class SessionClaim {
     public enum Status {
         PENDING,
         EXCLUSIVE,
-        /** The append failed, the session ended, or an earlier claim may not be fenced. Release the claim. */
+        /** The append failed, the session ended, or the task has another owner. Release the claim. */
         FAILED
     }
 
@@ -37,11 +37,16 @@ public final class SessionClaim {
     /** The earlier claims whose tombstones have not been read, by nonce. */
     private final Map<UUID, ClaimRemoval> earlierClaims = new LinkedHashMap<>();
 
+    /** The claims below this offset were known at the append, so they are earlier ones. */
+    private final long knownPosition;
+
+    private boolean hasPolled;
     private boolean isReadBack;
+    private boolean isAwaitingRelease;
     private @Nullable ClaimRemoval release;
     private @Nullable TaskControl checkedControl;
 
-    /** Appends the claim, once, and starts to fence the earlier claims that are known. {@code session} is ready. */
+    /** Appends the claim, once. {@code session} is ready. */
     public SessionClaim(
             Logged<ControlRecord.Placement> placement,
             Session session,
@@ -52,11 +57,10 @@ public final class SessionClaim {
         this.context = context;
         this.scheduling = scheduling;
         claim = new Claim(placement.value().partition(), nonce, session.getId(), context.worker(), placement.offset());
-        long knownPosition = context.control().getPosition();
+        knownPosition = context.control().getPosition();
         append = scheduling.watch(context.writer().append(claim));
         renewable = new RenewableClaim(claim, append, session, context, scheduling);
         trace = new AcquisitionTrace(claim.partition(), scheduling);
-        startRemovals(context.control().getTask(claim.partition()), knownPosition);
     }
 
     /** Starts to remove the claims below {@code offset}. Returns false, and starts nothing, unless it may fence them all. */
@@ -95,6 +99,11 @@ public final class SessionClaim {
         if (session.hasEnded() || append.isCompletedExceptionally()) {
             return Status.FAILED;
         }
+        if (!hasPolled) {
+            // Not in the constructor, so that all claims of a failover are appended in one request.
+            hasPolled = true;
+            startRemovals(context.control().getTask(claim.partition()), knownPosition);
+        }
         if (!append.isDone() || context.control().getPosition() <= getClaimOffset()) {
             return Status.PENDING;
         }
@@ -104,8 +113,9 @@ public final class SessionClaim {
         }
         renewable.advanceRenewal(task);
         if (!isReadBack) {
-            if (!startRemovals(task, getClaimOffset())) {
-                return Status.FAILED;
+            isAwaitingRelease = !startRemovals(task, getClaimOffset());
+            if (isAwaitingRelease) {
+                return task.isOwner(context.worker()) ? Status.PENDING : Status.FAILED;
             }
             isReadBack = true;
             trace.recordStep(AcquisitionTrace.Step.CLAIMED);
@@ -132,8 +142,16 @@ public final class SessionClaim {
         return poll() == Status.EXCLUSIVE ? new ExclusiveClaim(this) : null;
     }
 
+    /** Returns whether an earlier claim has neither been released nor revoked. The coordinator bounds that wait. */
+    public boolean isAwaitingRelease() {
+        return isAwaitingRelease;
+    }
+
     /** Returns what a pending claim waits for. */
     public String describeWait() {
+        if (isAwaitingRelease) {
+            return "the previous owner to release the task";
+        }
         return !isReadBack
                 ? "its claim to be read back from the control topic"
                 : earlierClaims.values().stream()

@@ -129,7 +129,9 @@ public final class Verifier {
     }
 
     private void waitFor(String description) {
-        if (!description.equals(awaited) || follower.getProgressCount() != observedProgressCount) {
+        if (claim.isAwaitingRelease()
+                || !description.equals(awaited)
+                || follower.getProgressCount() != observedProgressCount) {
             awaited = description;
             observedProgressCount = follower.getProgressCount();
             lastProgressMs = scheduling.getNowMs();

@@ -76,7 +76,9 @@ class PeerVerdictTest {
         assertThat(application.endpointStatuses)
                 .contains(Status.SUSPECTED)
                 .doesNotContain(Status.SILENT)
-                .hasSizeLessThan(16);
+                .filteredOn(Status.SUSPECTED::equals)
+                .as("at most four for one worker, and then one per worker")
+                .hasSizeLessThanOrEqualTo(4 + workers.size());
         assertThat(application.placementCount).isZero();
     }
 
@@ -145,7 +147,7 @@ class PeerVerdictTest {
         ModelApplication application = ModelApplication.startWithPeers(seed, 24, 3, 1);
         ModelWorker worker = application.startWorker();
         application.waitUntil(() -> !application.listTasks(worker).isEmpty());
-        for (long pauseMs : List.of(700L, 500L, 280L, 280L)) {
+        for (long pauseMs : List.of(700L, 280L, 280L, 280L)) {
             pauseWorker(application, worker, pauseMs);
         }
         assertThat(application.endpointStatuses).doesNotContain(Status.SILENT);
@@ -173,5 +175,26 @@ class PeerVerdictTest {
                 .as("1,400 at the configured interval")
                 .isLessThan(1_300);
         assertThat(application.placementCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void watchersRemoveTheClaimsOfADeadWorker(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 6, 0);
+        application.cluster.getPartition(ModelApplication.TOPICS.getHeartbeat()).beginOutage();
+        application.scheduler.runFor(3_000);
+        ModelWorker victim = application.findOrdinaryWorker();
+        if (seed % 2 == 0) {
+            victim.kill();
+        } else {
+            victim.cutPower();
+        }
+        application.scheduler.runFor(400);
+        ModelWorker reader = application.listSuccession().get(0);
+        assertThat(application.listTasks(victim))
+                .isNotEmpty()
+                .allMatch(
+                        partition -> reader.control.getTask(partition).claims().isEmpty());
+        assertThat(application.fenceCount).isPositive();
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +41,26 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
 
     private static final int MAX_REQUEST_BYTES = 64 << 10;
 
+    /** A failover appends several claims or barriers at once. One that misses a request waits for its whole replication. */
+    private static final long LINGER_MS = 3;
+
     record Append(int partition, SimpleRecord record, long maxSizeBytes) {}
 
     private final RequestLoop loop;
     private final String topic;
     private final RequestLoop.Policy policy;
+    private final AtomicLong sendTimeMs = new AtomicLong(Long.MIN_VALUE);
 
     Appender(RequestLoop loop, String topic, int connectionIndex) {
         this.loop = loop;
         this.topic = topic;
         policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ false);
+    }
+
+    /** Sends a request without effect on the connection that an append to {@code partition} would use. */
+    void openConnection(int partition) {
+        var unused = loop.execute(
+                new Route.Leader(new TopicPartition(topic, partition)), policy, new ApiVersionsRequest.Builder());
     }
 
     CompletableFuture<Long> append(int partition, byte @Nullable [] key, byte @Nullable [] value) {
@@ -67,6 +79,13 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
                         DefaultRecord.MAX_RECORD_OVERHEAD
                                 + PackedRecords.getLength(key)
                                 + PackedRecords.getLength(value)));
+    }
+
+    @Override
+    public long selectSendTimeMs(Append append, long nowMs) {
+        return append.record().key() == null
+                ? 0
+                : sendTimeMs.updateAndGet(timeMs -> timeMs > nowMs ? timeMs : nowMs + LINGER_MS);
     }
 
     @Override

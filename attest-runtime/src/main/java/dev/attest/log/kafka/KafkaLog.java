@@ -54,6 +54,7 @@ public final class KafkaLog implements Log {
     private final ClientSettings settings;
     private final RequestLoop requests;
     private final CoordinatorPool coordinators;
+    private final FenceWarmUp fenceWarmUp;
     private final ClusterInspector inspector;
     private final PartitionCountCheck partitionCounts;
     private final OffsetPublisher offsetPublisher;
@@ -79,6 +80,7 @@ public final class KafkaLog implements Log {
         }
         Futures.createThread("request", requests).start();
         coordinators = new CoordinatorPool(requests, settings.getTransactionTimeoutMs());
+        fenceWarmUp = new FenceWarmUp(coordinators);
         inspector = new ClusterInspector(requests);
         partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION);
         offsetPublisher = new OffsetPublisher(
@@ -202,6 +204,15 @@ public final class KafkaLog implements Log {
                 topics.getTransactionalId(producerId),
                 coordinator -> SessionFencer.fenceSession(
                         coordinator, requests.getDefaultPolicy().timeoutMs()));
+    }
+
+    @Override
+    public void prepareTakeover(TopicPartition changelog, UUID sessionId) {
+        getAppender(changelog.topic()).openConnection(changelog.partition());
+        var unused = getOffsets(changelog);
+        fenceWarmUp.describeSession(SessionIds.listProducerIds(sessionId).stream()
+                .map(topics::getTransactionalId)
+                .toList());
     }
 
     @Override

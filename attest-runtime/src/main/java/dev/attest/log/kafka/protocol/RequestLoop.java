@@ -220,7 +220,9 @@ public final class RequestLoop implements Runnable {
             this.policy = policy;
             this.type = type;
             this.input = input;
-            deadlineMs = BrokerConnections.getNowMs() + policy.timeoutMs();
+            long nowMs = BrokerConnections.getNowMs();
+            deadlineMs = nowMs + policy.timeoutMs();
+            retryAtMs = type.selectSendTimeMs(input, nowMs);
         }
 
         String describeDelay(BrokerConnections connections) {

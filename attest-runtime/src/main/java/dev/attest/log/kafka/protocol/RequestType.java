@@ -16,4 +16,9 @@ public interface RequestType<I, O> {
 
     /** Returns a function that gives the result of each of {@code inputs}, or throws its error. */
     Function<I, O> readResponse(List<I> inputs, AbstractResponse response);
+
+    /** Returns the earliest time for the request of a new call. Thread-safe. */
+    default long selectSendTimeMs(I input, long nowMs) {
+        return 0;
+    }
 }
