@@ -20,10 +20,22 @@ A leader that has been replaced without knowing it reports an old offset. A work
 
 The first idea was to ask the task that a hash selects, and trust it if all its keys agree with that hash. That fails for a producer that pins or spreads one large merchant: the selected task sees nothing unusual, and gives no total or a partial one. Only the other tasks know. So a task is skipped only on its own report. The price is that a worker's first query needs every task.
 
-The reports are remembered. An import can add foreign keys to a task with a learned partitioner; a worker learns that only from the next answer of such a task, and then forgets all reports.
+## A report that stops being true
+
+The reports are cached. A wrong guess was that the next answer would reveal a change. An import can add foreign keys to one task, which is then exactly the task that no query for them asks: `QueryIT` got 404 for an imported merchant.
+
+| Option | Outcome |
+| --- | --- |
+| Expire reports, or take them from heartbeats | Wrong until the next one |
+| Skip only tasks with a named partitioner | By default each query would ask 2,048 tasks, and fail if one is down |
+| Halt at an imported row that contradicts a learned hash | Refuses a valid import that pins a merchant |
+| Drop the reports when an import opens | Misses library jobs and other writers of the import topic |
+| Revoke the report on the control topic before the key is stored | Chosen. A query costs one more offset lookup, in parallel and shared |
+
+A revocation is permanent, so no report has to be ordered against it. A task reports only a hash that it has learned, even if one is named, because only then does a contradicting key cause a revocation. If Kafka loses the commits in which a task learned its hash, cached reports outlive them until the workers restart.
 
 ## Figures
 
-Three brokers, three workers, 39 tasks and 7,500 events/s shared 32 cores with other work, at a load average of 60 to 110. One client sent up to 200 queries/s to random workers. In six periods of 15 to 20 s after the first of each run, the p50 was 3.8 to 13 ms and the p99 10 to 35 ms. A query passes through about a dozen threads, so it is sensitive to such load; a quiet machine is not measured. In the first period, with cold JVMs, the p99 was 17 to 135 ms.
+Three brokers, three workers, 39 tasks and 7,500 events/s shared 32 cores with other work, at a load average of 60 to 110. One client sent up to 200 queries/s to random workers. In six periods of 15 to 20 s after the first of each run, the p50 was 3.8 to 13 ms and the p99 10 to 35 ms. These runs predate the lookup of the control topic. A query passes through about a dozen threads, so it is sensitive to such load; a quiet machine is not measured. In the first period, with cold JVMs, the p99 was 17 to 135 ms.
 
 The p99 wait of results was 151 to 206 ms with queries, and 140 to 221 ms without, in four alternating pairs.

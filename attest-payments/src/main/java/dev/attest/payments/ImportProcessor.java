@@ -60,13 +60,13 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void process(InputRecord<byte[], byte[]> record) {
+        additions.clear();
         byte[] markers = record.getKey();
         if (markers != null) {
             ImportMarker.decodeMarkers(markers).forEach(openImports::applyMarker);
         }
         ImportBatch.visitEntries(record.requireValue(), this);
         additions.forEach(Runnable::run);
-        additions.clear();
     }
 
     @Override

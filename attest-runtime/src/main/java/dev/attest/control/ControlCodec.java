@@ -9,6 +9,7 @@ import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Level;
 import dev.attest.control.ControlRecord.LevelHold;
 import dev.attest.control.ControlRecord.Member;
+import dev.attest.control.ControlRecord.PartitionerRevocation;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlRecord.Proposal;
@@ -54,6 +55,7 @@ public final class ControlCodec {
     private static final int MEMBER = 8;
     private static final int PROPOSAL = 9;
     private static final int ENDPOINT = 10;
+    private static final int PARTITIONER_REVOCATION = 11;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -93,6 +95,8 @@ public final class ControlCodec {
                     + member.worker().processId();
         } else if (record instanceof Endpoint endpoint) {
             key = "endpoint/" + endpoint.worker().processId();
+        } else if (record instanceof PartitionerRevocation revocation) {
+            key = "partitioner/" + revocation.partition();
         } else if (record instanceof Proposal proposal) {
             key = "definition/" + proposal.epoch() + "/" + proposal.nonce();
         } else {
@@ -171,6 +175,8 @@ public final class ControlCodec {
                     .writeList(endpoint.unreachable(), writer::writeWorker)
                     .writeLong(endpoint.timeoutMs())
                     .writeLong(endpoint.incarnation());
+        } else if (record instanceof PartitionerRevocation revocation) {
+            writer.writeLong(PARTITIONER_REVOCATION).writeLong(revocation.partition());
         } else if (record instanceof Identity identity) {
             writer.writeLong(IDENTITY)
                     .writeString(identity.clusterId())
@@ -209,6 +215,7 @@ public final class ControlCodec {
         return record instanceof RecordDecision
                         || record instanceof Level
                         || record instanceof Endpoint
+                        || record instanceof PartitionerRevocation
                         || (record instanceof Placement placement
                                 && !placement.target().isEmpty())
                 ? 2
@@ -283,6 +290,7 @@ public final class ControlCodec {
                         reader.readList(reader::readWorker),
                         reader.readLong(),
                         reader.readLong());
+            case PARTITIONER_REVOCATION -> new PartitionerRevocation(reader.readCount());
             case PROPOSAL -> new Proposal(reader.readCount(), reader.readUuid(), readDefinition(reader));
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };

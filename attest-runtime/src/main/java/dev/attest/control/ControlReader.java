@@ -203,6 +203,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public boolean isPartitionerRevoked(int partition) {
+        return visible.isPartitionerRevoked(partition);
+    }
+
+    @Override
     public void close() {
         closeCursor();
         reader.close();

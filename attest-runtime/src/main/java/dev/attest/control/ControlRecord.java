@@ -137,6 +137,9 @@ public sealed interface ControlRecord {
         }
     }
 
+    /** Ends every report that all keys of a task agree with one hash. It needs feature level 2, and has no tombstone. */
+    record PartitionerRevocation(int partition) implements ControlRecord {}
+
     /** A record of a later release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}
 

@@ -31,6 +31,7 @@ public final class ControlState implements ControlView {
     private final Map<String, Logged<ControlRecord>> recordsByKey = new HashMap<>();
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
+    private final Set<Integer> revokedPartitions = ConcurrentHashMap.newKeySet();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -157,6 +158,8 @@ public final class ControlState implements ControlView {
             beacons = isLive ? List.copyOf(recent) : List.of();
         } else if (record instanceof ControlRecord.Level level) {
             raiseFeatureLevel(level.level());
+        } else if (record instanceof ControlRecord.PartitionerRevocation revocation) {
+            revokedPartitions.add(revocation.partition());
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.Member member) {
@@ -222,6 +225,11 @@ public final class ControlState implements ControlView {
     @Override
     public Endpoints getEndpoints() {
         return endpoints;
+    }
+
+    @Override
+    public boolean isPartitionerRevoked(int partition) {
+        return revokedPartitions.contains(partition);
     }
 
     void raiseFeatureLevel(FeatureLevel level) {

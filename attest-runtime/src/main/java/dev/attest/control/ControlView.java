@@ -32,6 +32,11 @@ public interface ControlView {
 
     Roster getRoster();
 
+    /** Returns whether the task can have keys that contradict a partitioner which it has reported. */
+    default boolean isPartitionerRevoked(int partition) {
+        return true;
+    }
+
     default Endpoints getEndpoints() {
         return new Endpoints();
     }

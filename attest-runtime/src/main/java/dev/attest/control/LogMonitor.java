@@ -8,6 +8,7 @@ import dev.attest.log.Topics;
 import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
+import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,6 +83,10 @@ public final class LogMonitor implements AutoCloseable {
     /** Returns the latest description that includes the changelog. Requires {@link #isStarted}. */
     public LogDescription getDescription() {
         return Objects.requireNonNull(description);
+    }
+
+    public FeatureLevel getFeatureLevel() {
+        return control.getFeatureLevel();
     }
 
     public LogDescription.Topic getChangelog() {

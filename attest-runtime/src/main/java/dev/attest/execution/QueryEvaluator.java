@@ -31,15 +31,14 @@ record QueryEvaluator(Application application, int partition, int taskCount) {
 
     private Partitioner findPartitioner(@Nullable CommitPoint commit) {
         Application.PartitionCheckBinding<?> check = application.partitionCheck();
-        if (check == null || taskCount == 1) {
+        if (check == null || taskCount == 1 || commit == null) {
             return Partitioner.ANY;
         }
         var evidence = new PartitionerEvidence(StatePartitionCheck.ATTRIBUTE_NAME, partition, taskCount);
-        if (commit != null && !evidence.loadAttribute(commit.header().progress().attributes())) {
+        if (!evidence.loadAttribute(commit.header().progress().attributes())) {
             return Partitioner.ANY;
         }
-        Partitioner enforced =
-                check.partitioner() == Partitioner.LEARNED ? evidence.getPartitioner() : check.partitioner();
-        return enforced != null && evidence.agreesWith(enforced) ? enforced : Partitioner.ANY;
+        Partitioner learned = evidence.getPartitioner();
+        return learned == null ? Partitioner.ANY : learned;
     }
 }

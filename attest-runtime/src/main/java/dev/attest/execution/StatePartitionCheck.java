@@ -5,6 +5,9 @@ import dev.attest.api.PartitionCheck;
 import dev.attest.api.Partitioner;
 import dev.attest.api.TransientException;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.LogQueries;
+import dev.attest.runtime.Request;
 import dev.attest.store.KeyValueBuffer;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -23,6 +26,7 @@ final class StatePartitionCheck implements PartitionCheck {
 
     private final Partitioner configured;
     private final TaskScope scope;
+    private final LogQueries queries;
     private final int partitionCount;
     private final PartitionerEvidence evidence;
     private final KeyValueBuffer store;
@@ -35,12 +39,15 @@ final class StatePartitionCheck implements PartitionCheck {
     private final Queue<WindowedSetSpec<?, ?>> unscannedSets = new ArrayDeque<>();
 
     private @Nullable Iterator<byte[]> setKeys;
+    private @Nullable Request<Boolean> revocation;
 
     <K> StatePartitionCheck(
             Application.PartitionCheckBinding<K> binding,
             TaskScope scope,
             int partitionCount,
-            Map<String, String> attributes) {
+            ExecutionContext context) {
+        Map<String, String> attributes = context.progress().attributes();
+        queries = context.queries();
         configured = binding.partitioner();
         this.scope = scope;
         this.partitionCount = partitionCount;
@@ -136,8 +143,23 @@ final class StatePartitionCheck implements PartitionCheck {
     @Override
     public void addKey(byte[] key) {
         scope.getAccess().checkAccess();
-        if (partitionCount > 1) {
-            evidence.addKey(key);
+        if (partitionCount == 1) {
+            return;
+        }
+        if (evidence.getPartitioner() != null && !evidence.isExpected(key)) {
+            requireRevocation();
+        }
+        evidence.addKey(key);
+    }
+
+    /** Workers that skip this task in queries must be able to learn of a contradicting key before it commits. */
+    private void requireRevocation() {
+        if (revocation == null) {
+            revocation = queries.revokePartitioner(scope.getPartition());
+        }
+        if (!revocation.poll()) {
+            throw scope.getTransaction()
+                    .interruptCall(new PendingAnswerException("the revocation of its partitioner", revocation::poll));
         }
     }
 

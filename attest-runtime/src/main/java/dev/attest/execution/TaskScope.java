@@ -63,11 +63,7 @@ final class TaskScope implements TaskContext {
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null
                 ? null
-                : new StatePartitionCheck(
-                        application.partitionCheck(),
-                        this,
-                        taskCount,
-                        context.progress().attributes());
+                : new StatePartitionCheck(application.partitionCheck(), this, taskCount, context);
     }
 
     @Override

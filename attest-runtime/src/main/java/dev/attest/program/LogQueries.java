@@ -20,6 +20,9 @@ public interface LogQueries {
      */
     Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue);
 
+    /** Once this succeeds, no query skips the task {@code partition}. */
+    Request<Boolean> revokePartitioner(int partition);
+
     /** Returns the partition count that {@code topic} had when the application first used it. */
     int getPinnedPartitionCount(String topic);
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One task's serialized answer to a query.
  *
- * @param partitioner the hash that all keys of the task agree with and that it enforces, or else {@code ANY}
+ * @param partitioner the hash that all keys of the task agree with until it revokes that, or else {@code ANY}
  * @param value null if the task has no state for the key
  */
 @SuppressWarnings("ArrayRecordComponent") // Answers are never compared.

@@ -7,6 +7,7 @@ import dev.attest.peer.PeerService;
 import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Backoff;
 import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.SharedCall;
 import dev.attest.task.TaskContext;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +38,21 @@ public final class QueryRouter implements AutoCloseable {
     private final Scheduling scheduling;
     private final QueryServer server;
     private final QueryTimer timer;
-    private final KeyLocator locator = new KeyLocator();
+    private final KeyLocator locator;
+    private final SharedCall<Long> controlEndLookup;
+
+    /** The queries that have their answers, and wait for the control topic. */
+    private final Queue<Query> unconfirmed = new ConcurrentLinkedQueue<>();
+
     private final Queue<Retry> retries = new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueMs));
 
     /** {@code scheduling} is that of the thread that calls {@link #poll}. */
     public QueryRouter(TaskContext context, CommittedReader tasks, Scheduling scheduling) {
         this.context = context;
         this.scheduling = scheduling;
+        locator = new KeyLocator(context.ownership().control());
+        controlEndLookup = new SharedCall<>(
+                () -> context.log().getStableOffset(context.ownership().writer().partition()));
         server = new QueryServer(context, tasks, scheduling);
         timer = new QueryTimer(context.clock(), TIMEOUT_MS, MAX_PENDING_COUNT);
         context.peers()
@@ -71,6 +81,12 @@ public final class QueryRouter implements AutoCloseable {
     public void poll() {
         server.poll(scheduling);
         timer.poll(scheduling);
+        for (Query query : List.copyOf(unconfirmed)) {
+            if (query.result.isDone() || query.hasReadRevocations()) {
+                unconfirmed.remove(query);
+                query.askOwners();
+            }
+        }
         for (Retry retry = retries.peek();
                 retry != null && scheduling.hasReached(retry.dueMs());
                 retry = retries.peek()) {
@@ -94,10 +110,33 @@ public final class QueryRouter implements AutoCloseable {
         private final @Nullable Integer onlyPartition;
         private final Map<Integer, TaskAnswer> answers = new ConcurrentSkipListMap<>();
 
+        /** The offset up to which the control topic must be read before this query skips a task. */
+        private volatile CompletableFuture<Long> controlEnd;
+
         Query(String name, byte[] key, @Nullable Integer onlyPartition) {
             this.name = name;
             this.key = key;
             this.onlyPartition = onlyPartition;
+            controlEnd =
+                    onlyPartition == null ? controlEndLookup.requestResult() : CompletableFuture.completedFuture(0L);
+        }
+
+        boolean hasReadRevocations() {
+            return context.ownership().control().getPosition()
+                    >= controlEnd.exceptionally(failure -> Long.MAX_VALUE).getNow(Long.MAX_VALUE);
+        }
+
+        private void waitForRevocations() {
+            var unused = controlEnd.whenComplete((offset, failure) -> {
+                lastFailure = "this worker has not read the control topic to its end";
+                if (failure == null) {
+                    unconfirmed.add(this);
+                    scheduling.wake();
+                } else {
+                    controlEnd = controlEndLookup.requestResult();
+                    scheduleRetry();
+                }
+            });
         }
 
         void askOwners() {
@@ -115,10 +154,15 @@ public final class QueryRouter implements AutoCloseable {
                         "partition must be from 0 to " + (taskCount - 1) + ", not " + onlyPartition));
                 return;
             }
+            boolean isLocatorCurrent = hasReadRevocations();
             Map<WorkerId, List<Integer>> missing = groupUnansweredByOwner(
                     onlyPartition == null ? locator.listPartitions(key, taskCount) : List.of(onlyPartition));
             if (missing.isEmpty()) {
-                result.complete(List.copyOf(answers.values()));
+                if (isLocatorCurrent || answers.size() == taskCount) {
+                    result.complete(List.copyOf(answers.values()));
+                } else {
+                    waitForRevocations();
+                }
                 return;
             }
             var unused = CompletableFuture.allOf(missing.entrySet().stream()

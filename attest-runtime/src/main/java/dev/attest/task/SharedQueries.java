@@ -1,5 +1,7 @@
 package dev.attest.task;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
@@ -10,6 +12,7 @@ import dev.attest.program.LogQueries;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.SharedCall;
+import dev.attest.store.FeatureLevel;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,16 +26,18 @@ public final class SharedQueries {
 
     private final Log log;
     private final LogMonitor monitor;
+    private final ControlWriter control;
     private final BrokerClock brokerClock;
     private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
 
     public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock) {
+        control = new ControlWriter(log, topics.getControl(), monitor::getFeatureLevel);
         this.log = log;
         this.monitor = monitor;
         brokerClock = new BrokerClock(log, topics, monitor::getDescription, clock);
     }
 
-    /** A dry run appends no barrier to an input. */
+    /** A dry run appends no barrier and no revocation. */
     LogQueries bind(TaskHost host, boolean isDryRun) {
         return new LogQueries() {
             private <T> Request<T> startRequest(String description, Supplier<CompletableFuture<T>> call) {
@@ -66,6 +71,17 @@ public final class SharedQueries {
                                 ? log.getOffsets(partition).thenApply(OffsetRange::end)
                                 : log.appendRecord(partition, 0, null, barrierValue)
                                         .thenApply(AppendResult::offset));
+            }
+
+            @Override
+            public Request<Boolean> revokePartitioner(int partition) {
+                // At feature level 1, no commit has the attribute from which a partitioner is reported.
+                return startRequest(
+                        "revoke the partitioner of task " + partition,
+                        () -> isDryRun || control.featureLevel().get() == FeatureLevel.LEVEL_1
+                                ? CompletableFuture.completedFuture(true)
+                                : control.append(new ControlRecord.PartitionerRevocation(partition))
+                                        .thenApply(offset -> true));
             }
 
             @Override

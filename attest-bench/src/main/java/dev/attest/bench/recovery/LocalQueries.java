@@ -32,6 +32,11 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
     }
 
     @Override
+    public Request<Boolean> revokePartitioner(int partition) {
+        return createAnswer(true);
+    }
+
+    @Override
     public int getPinnedPartitionCount(String topic) {
         return Objects.requireNonNull(description.topics().get(topic)).getPartitionCount();
     }

@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +96,44 @@ class QueryIT {
                             .output())
                     .contains(formatTotal(1))
                     .isEqualTo(job.runCommand("get", "--search", "a b&c").output());
+        }
+    }
+
+    @Test
+    void importThatContradictsALearnedPartitionerIsFoundByEveryWorker() throws IOException {
+        try (PaymentsJob job = startJob("imported")) {
+            for (int index = 0; index < MERCHANT_COUNT; index++) {
+                sendPayment(job, "shop-" + index, selectPartition("shop-" + index));
+            }
+            producer.flush();
+            job.checkResults();
+            for (int worker = 0; worker < urls.size(); worker++) {
+                assertThat(waitForAnswer(worker, "merchant=pinned")).startsWith("404");
+            }
+
+            int foreignPartition = 0;
+            while (foreignPartition == selectPartition("pinned") || foreignPartition == selectPartition("shop-0")) {
+                foreignPartition++;
+            }
+            Path totals = Files.write(
+                    directory.resolve("totals.csv"),
+                    List.of(
+                            "merchant_id,currency,total_minor,payment_count,partition",
+                            "pinned,EUR,700,7," + foreignPartition,
+                            "shop-0,EUR,700,7," + foreignPartition));
+            job.runCommand(
+                            "import",
+                            "--partitioner=crc32",
+                            "--input=" + job.getInputTopic(),
+                            "--progress-directory=" + directory,
+                            totals.toString())
+                    .requireExitCode(0);
+
+            for (int worker = 0; worker < urls.size(); worker++) {
+                assertThat(waitForAnswer(worker, "merchant=pinned"))
+                        .contains(formatTotal(7), "\"partition\":" + foreignPartition);
+                assertThat(waitForAnswer(worker, "merchant=shop-0")).startsWith("409");
+            }
         }
     }
 
