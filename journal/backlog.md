@@ -1,4 +1,4 @@
-# Draining a backlog, third round
+# Draining a backlog
 
 **Problem.** One core drained a backlog at 6.7 to 11.5 times the peer. A clear margin over 10 needs 1.5 times that rate.
 

@@ -5,7 +5,7 @@
 A quarter of the shape had a p99 of 720 ms against a target of 300, and [we did not know why](scale.md#a-quarter-of-the-shape).
 
 It was reproduced on one machine: six brokers on 7 cores with replication factor 3, 12 workers, 154 partitions and 30,000
-events/s gave 827 ms. That is the user's ratio of broker cores to workers. Other work kept the machine at a load average of
+events/s gave 827 ms. That is the target deployment's ratio of broker cores to workers. Other work kept the machine at a load average of
 60 to 114, and equal settings differed by up to 70% (347 and 595 ms), so only neighboring runs compare. These workers used
 the first-tier compiler only. Every run with workers was checked.
 

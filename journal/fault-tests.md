@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-The simulation replaces Kafka with a model, so it says nothing about `log.kafka`: the batch writer, the fence and the marker guard. The tests on real processes injected one fault at a time and never lost a message. This check was written from the promises, without a hand in the code, and it is what [guarantees](../docs/guarantees.md) describes.
+The simulation replaces Kafka with a model, so it says nothing about `log.kafka`: the batch writer, the fence and the marker guard. The tests on real processes injected one fault at a time and never lost a message. This check was written from the promises, not from the code, and it is what [testing](../docs/testing.md#chaos-tests) describes.
 
 ## What the existing checker cannot see
 
@@ -35,7 +35,7 @@ Three brokers and three workers on one busy machine, up to three faults at once.
 | 4.4.0 | 3 | 11 min | 276 | 1,237,550 | 55,250 | 591 | 0 |
 | 4.2.2; two threads, 4 KiB batches | 4 | 14 min | 322 | 2,253,075 | 102,375 | 715 | 0 |
 | The same, after the changes to the record encoding | 5 | 5 min | 138 | 855,450 | 44,700 | 300 | 0 |
-| The same, after the fix of the fence; run by a second reader | 6 | 5 min | 115 | 488,800 | 25,000 | 251 | 0 |
+| The same, after the fix of the fence | 6 | 5 min | 115 | 488,800 | 25,000 | 251 | 0 |
 
 No test had reached the last producer epoch, which a session does after 55 minutes at the default commit interval. `EpochExhaustionIT` ran 34,000 commits on each version: on 4.2.2 the writer took the new producer ID within its session, and on 4.4.0 the session was replaced after 32,000.
 
@@ -55,9 +55,9 @@ Killing all brokers takes the transaction coordinator down too, so the chaos tes
 - The leak test bounded the total of descriptors and failed: 316 before 1,000 moves, 693 after. The growth was live runs, from about two to four per task, since each handover checkpoints. It now requires each open state file to exist, to be open once and to belong to the running worker, and bounds the other descriptors by 16 instead of 256. Those stayed at 130, threads at 40 or fewer, and the heap grew by 1 MB. It measures heap and direct buffers, not resident memory.
 - On two cores, the test of a dead job's transaction killed the worker before one task's first commit, and then expected that task to rebuild. It now commits first; the assertion is unchanged.
 
-## A second reading of the changed tests
+## A review of the changed tests
 
-A reader who wrote none of the changes checked whether each old test was wrong, and whether its replacement was as strict. The simulation's times come from 2,000 seeds.
+A separate review checked whether each old test was wrong, and whether its replacement was as strict. The simulation's times come from 2,000 seeds.
 
 | Change | Was the old test wrong? | As strict? | Now |
 | --- | --- | --- | --- |
@@ -95,7 +95,7 @@ A second independent check ran on the product code of commit ef65752, which has 
 
 These runs check answers, not the length of stalls. Seed 102 twice injected no fault for over 30 s, on overloaded cores; a passing run keeps no logs, so the cause is unknown.
 
-| Second reading of commit 64f706e | Was the old test wrong? | As strict? | Now |
+| Review of commit 64f706e | Was the old test wrong? | As strict? | Now |
 | --- | --- | --- | --- |
 | `LoadTrackerTest` runs 62 s, not 6 | No: it showed that an overloaded task went unweighed for a minute | No | Commit ef65752 fixed the tracker and restored the 6 s |
 | `GroupingTest` waits 30 s after an outage | Incomplete: it still passes, but ends its check before the delayed moves | No: tasks could return 30 s late | It checks both before and after the delay |
@@ -115,7 +115,7 @@ A third independent check ran on the product code of commit 612b1ec. That code r
 | 1 thread, 1,200 MB heap, no standbys | 213 | 12 | 10,957,570 | 63 | 0 |
 | 3 threads, 192 MB heap | 214 | 12 | 10,998,204 | 91 | 0 |
 
-- **One more run failed, because the test was wrong.** The first run of seed 211 expected exit code 143 after SIGTERM at its last fault. That is right for the library workers of `ChaosIT`, but `attest payments` is documented to exit with 0. Each test now names its exact code; a second reader approved that. The fourth row repeats the run with the same seed and workload. The failed run's logs showed that the budget truncated the filters.
+- **One more run failed, because the test was wrong.** The first run of seed 211 expected exit code 143 after SIGTERM at its last fault. That is right for the library workers of `ChaosIT`, but `attest payments` is documented to exit with 0. Each test now names its exact code. The fourth row repeats the run with the same seed and workload. The failed run's logs showed that the budget truncated the filters.
 - **Another LZ4 decoder.** After each backlog run in the table, a temporary step read the output with kcat and with Kafka's consumer. The checksums of the keys and values of each partition were equal.
 - **Simulation:** 2,000 seeds from 300,001 with 67,877 crashes passed.
 - **Mutations:** all 42 patches apply. These 16 were run and caught: `warm-up-discarded`, `apply-after-commit`, `barrier`, `read-isolation`, `record-rollback`, `commit-before-release`, `fence`, `fetch-abort-start`, `fetch-checksum`, `fetch-stale-response`, `fetch-start-offset`, `rebuild-end`, `block-checksum`, `lost-tail-check`, `manifest-checksum` and `search-before-wipe`. The last was caught at seed 751, beyond those of `SimulationTest`.
@@ -123,7 +123,7 @@ A third independent check ran on the product code of commit 612b1ec. That code r
 
 ## The check with many tasks and imports
 
-A fourth independent check ran on the product code of commit 70b7e14. No earlier chaos run had hundreds of tasks, an import, two standbys, or the loss of some workers but not all, so `FleetChaosIT` is new. No result was wrong. **Two stalls were found, and that commit has both.** The code behind them is unchanged since 01ab685, where they were not reproduced.
+A fourth independent check ran on the product code of commit 70b7e14. No earlier chaos run had hundreds of tasks, an import, two standbys, or the loss of some workers but not all, so `FleetChaosIT` is new. None of its 20 million results across 96 faults was wrong. **Two stalls were found, and that commit has both.** The code behind them is unchanged since 01ab685, where they were not reproduced.
 
 | Run | Seed | Faults | Results | Takeovers | Violations |
 | --- | --- | --- | --- | --- | --- |
@@ -140,13 +140,13 @@ A fourth independent check ran on the product code of commit 70b7e14. No earlier
 
 Both were then fixed:
 
-1. An acknowledged batch counts as progress, unless the previous transaction failed. The first version inferred that failure from the stall's age, which a slow acquisition resets; a second reader showed that a worker could then fail forever and keep its tasks. Seed 306 passed on three cores, but a seed does not fix the timing, so only `CommitterTest` shows the rule itself. A transaction is still limited by `transaction.timeout.ms`.
+1. An acknowledged batch counts as progress, unless the previous transaction failed. The first version inferred that failure from the stall's age, which a slow acquisition resets; a review showed that a worker could then fail forever and keep its tasks. Seed 306 passed on three cores, but a seed does not fix the timing, so only `CommitterTest` shows the rule itself. A transaction is still limited by `transaction.timeout.ms`.
 2. An awaited job moves to the front of the merge queue. Bypassing the queue was rejected, because large merges could then occupy the threads that checkpoints need. Seed 410019 passes. Of those 40 seeds, 410004 and 410028 then failed `IdleWorkerSleeps`, with 321 and 309 steps a second; that is still open.
 
 - **Simulation:** 2,000 seeds from 400,001 with 69,835 crashes passed. They have at most 24 tasks, and idle tasks are skipped only above 32 per thread, hence the 40 seeds from 410,001 with more tasks. None broke a promise. Besides 410019, seed 410004 failed `IdleWorkerSleeps` with 308 steps a second against 300, for 91 tasks; the cause was not studied.
 - **Two runs did not finish, for reasons outside the product.** Seed 301 of `FleetChaosIT` was stopped after three correct rounds of 3 minutes each on four shared cores. In the first run of seed 304, a paused worker woke early and exited with 0 just as the launching shell ended. A stopped dummy process got SIGHUP and SIGCONT in the same situation. The table has the repetition in the foreground.
 - **Mutations:** all 42 were caught on 01ab685. Seven needed more than 300 seeds, `revoke-before-wipe` (seed 357) among them; their patches now name directed tests. The 11 whose files changed afterwards, and `append-once`, were caught again on 70b7e14. `barrier` needed exactly 300 seeds there, and `commit-before-release` first failed `WorkerNeverFails`.
-- **A wrong test.** `ConnectionFaultIT` failed once without a mutation: the append succeeded, at the offset of a single attempt. Its proxy rule dropped the first Produce response of any client, probably a late one from the broker that the previous test had paused. The test now has its own client. A second reader found the first version weaker, because only one of the three appends used that client; now all do.
+- **A wrong test.** `ConnectionFaultIT` failed once without a mutation: the append succeeded, at the offset of a single attempt. Its proxy rule dropped the first Produce response of any client, probably a late one from the broker that the previous test had paused. The test now has its own client. A review found the first version weaker, because only one of the three appends used that client; now all do.
 - **A fault that missed.** `DiskRecoveryIT` once ran out of heap in its own JVM, after a round of almost three minutes had produced millions of IDs. In a repetition on the idle machine, stack samples showed it trying again and again to pause the worker inside a transaction. Its worker now sends small batches, so a transaction stays open for many requests; the load and the assertions are unchanged.
 - `mvn verify` passed on two cores in 34 minutes, on 01ab685.
 

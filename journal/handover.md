@@ -26,7 +26,7 @@ Wrong guess: that the round trips of the protocol were the cost. Between two war
 | The warm-up | About 75 µs per event in the interpreter, and the compiler on the same core | 332, 430, 460 |
 | Pacing, together with the [fetcher](kafka-clients.md) | All tasks arrived at once. At 25,000 events/s one hand-back went from 906 to under 400 | 268, 316, 317 |
 
-Two smaller changes landed with the first and were not timed alone. The old owner processes until its last transaction starts, which saves what is left of the transaction in flight. The new owner commits when it has caught up; it used to commit after its first slice, so that most of the backlog waited for the next interval.
+Two smaller changes were made with the first and were not timed alone. The old owner processes until its last transaction starts, which saves what is left of the transaction in flight. The new owner commits when it has caught up; it used to commit after its first slice, so that most of the backlog waited for the next interval.
 
 ## Checked results
 

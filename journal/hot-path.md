@@ -76,7 +76,7 @@ default thresholds it used 0.22 and 0.13. The target, a third of the peer, is 0.
 runs 10 to 40 times a second is compiled late or never. Fetching input is the largest part, at 0.037 cores for 40 requests
 a second. A longer `fetch.max.wait.ms` would cut that but add to every record's wait, so it stays at 25.
 
-## The second round, at 100 million IDs
+## At 100 million IDs
 
 Each run starts from the same copy of a filled state and of its broker, and covers events 6 to 12 million. The load average
 was 35 to 77 on 32 cores, and one core was always about 10% slower than its neighbours. These are single runs whose results

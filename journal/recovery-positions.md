@@ -12,7 +12,7 @@
 
 A version 1 disk names only its changelog's ID, and `repin` deletes the identity record that linked it to the inputs. The halt's reason now carries the former IDs, since it is the one free field that version 1 reads. Without them no position is trusted.
 
-## Other findings of the audit
+## Other findings of a review
 
 - One unreadable record made the log count as empty, so any disk could overwrite it. Text from another producer was taken for a newer format, which publishes no halt.
 - A disk caught up only if the log still had its own commit. Descendants are now followed by hash.
@@ -25,4 +25,4 @@ A version 1 disk names only its changelog's ID, and `repin` deletes the identity
 
 The actions block, so their wait is injected and runs the simulation's events. The model ignores the positions that the operator commits: it keeps its own first unprocessed offset, so a skip or a repeat shows as a wrong result.
 
-The first 78 runs had 16 failures. Six were the foreign text. The others had one cause that the audit had missed: a command read below the last stable offset, and so overlooked the previous command's commit, whose marker was late or whose process had crashed. `resume` then cleared a halt without resolving the position. A command now reads its commit back, and fences any remaining claim before it plans.
+The first 78 runs had 16 failures. Six were the foreign text. The others had one cause that the review had missed: a command read below the last stable offset, and so overlooked the previous command's commit, whose marker was late or whose process had crashed. `resume` then cleared a halt without resolving the position. A command now reads its commit back, and fences any remaining claim before it plans.

@@ -4,7 +4,7 @@
 
 ## Shape of the test
 
-5 GB per worker is about 16 billion IDs, and their changelog is about 1 TB at replication factor 3. A machine had 24 GB of disk, so the 12 large brokers of the prototypes were impossible. The options were a smaller state on few brokers, replication factor 1, or many small brokers. We kept the state and the replication factor and took 78 brokers. That is the worst case for the transaction cost unless tasks are grouped by leader, and they were not: grouping waits for two minutes of stable leaders and for optional moves, and the cluster had just been restarted. We therefore do not know what p99 a grouped placement on 12 large brokers gives; the prototypes suggest 210-300 ms. Brokers used about 1.1 cores each, plus 0.7 for the network tunnel. Workers used 0.3.
+5 GB per worker is about 16 billion IDs, and their changelog is about 1 TB at replication factor 3. A machine had 24 GB of disk, so the 12 large brokers of the prototypes were impossible. The options were a smaller state on few brokers, replication factor 1, or many small brokers. We kept the state and the replication factor and took 78 brokers. That is the worst case for the transaction cost unless tasks are grouped by leader, and they were not: grouping waits for two minutes of stable leaders and for optional moves, and the cluster had just been restarted. We therefore do not know what p99 a grouped placement on 12 large brokers gives; the prototypes suggest 210-300 ms. Brokers used about 1.1 cores each, plus 0.7 for networking. Workers used 0.3.
 
 With Zipf 1, the largest merchant alone would have needed 15 GB on one disk, so the skew was 0.8.
 
@@ -25,7 +25,7 @@ A review found one more way to lose IDs: a worker started without its `--window`
 
 ## Not done in the first series
 
-- A broker count and size like the user's, and a steady p99 after grouping by leader.
+- A broker count and size like the target deployment's, and a steady p99 after grouping by leader.
 - Repeating the two large runs with the changes above.
 
 ## A second series, with 5 GB per worker from the start
@@ -63,8 +63,8 @@ zones, a zone's loss cost no more than one worker's.
 **The steady p99 was 720 ms, against 375-500 at the full shape, and we did not establish why.** Brokers used 2.4 of their
 3 cores, against 1.8 in the first series, and each had a fifth more events. Of the segments that one broker received, half came
 from the load generators and checkers, and over a quarter from its followers. Half as many producers with `linger.ms=50` took
-the median from 320 to about 230 ms, but the p99 only to 660. A regression is not ruled out: the machine time ran out before the
-earlier commit had run there. On six workers, the two commits had 249 and 244 ms. [A later reproduction](broker-load.md) on one
+the median from 320 to about 230 ms, but the p99 only to 660. A regression is not ruled out: the
+earlier commit was not run there. On six workers, the two commits had 249 and 244 ms. [A later reproduction](broker-load.md) on one
 machine found likely causes, and no regression.
 
 - `attest load --import` ignores `--threads`, and one process reached 1.4 million IDs/s. Eight reached about 4.5 million.

@@ -35,7 +35,7 @@ Mutations that survived 2,000 seeds, a line coverage report and reading the runt
 - **`fence-before-tombstone` survived.** A partition cut all of a worker's connections or none, so no worker could commit on a stale view of the control topic, or append while its fence was stuck. With partitions of single connections it was caught at seed 1,119. It and `identity-before-claim` (seed 2,359) need more seeds than the build runs.
 - **`topic-id-check` survived.** A recreated input was empty, so its positions were out of range and the task halted anyway. It is now refilled.
 - **`disk-ahead-check` was caught only by luck.** Without it, repeated barriers grow the log past the disk's commit and the chain check halts the task. The mutation now removes both checks.
-- **Releasing the claims of a failed session without a fence survived, and was dropped as harmless.** The commit request is sent only after every record is acknowledged, so the next barrier waits for that transaction. That fence saves the transaction timeout, not a promise. A [second reading](fault-tests.md#a-second-reading-of-the-changed-tests) restored the mutation, with a unit test.
+- **Releasing the claims of a failed session without a fence survived, and was dropped as harmless.** The commit request is sent only after every record is acknowledged, so the next barrier waits for that transaction. That fence saves the transaction timeout, not a promise. A [second reading](fault-tests.md#a-review-of-the-changed-tests) restored the mutation, with a unit test.
 - **The disk scan was written to find packed UUIDs and could not:** the store interleaves their digits. Its count of IDs found looked healthy because of the text IDs. It now claims only those.
 - **The clock stood still during a step,** so code that runs when time passes between two tasks was out of reach. It now ticks.
 
@@ -53,3 +53,17 @@ The running owner's check compares offsets. If another client refills the lost o
 ## The second campaign
 
 The first campaign (1,000,187 crashes) had four seeds that stalled. After their fixes, and with the stricter liveness bounds, the same command ran 1,001,700 crashes without a failed seed.
+
+`attest-faults/simulate --first-seed 10001 --crashes 1000000 --threads 24` took 13 minutes on 24 cores of an AMD EPYC machine, with JDK 17. These were its results on commit cac6246, before release 0.1.0.
+
+| Measure | Count |
+| --- | --- |
+| Seeds | 29,058 |
+| Crashes | 1,001,700: 361,801 kills and 639,899 power losses. 362,707 hit a worker with a running task, and 153,480 were inside a disk operation |
+| Commits, and outputs compared with the model | 14.7 million, 212 million |
+| Verdicts | 661,547 `REUSE`, 463,531 `REPLAY`, 179,276 `REBUILD`, 133,037 `HALT` |
+| Phase transitions | All 16; the rarest, `STANDBY` to `RESTORING`, 2,878 times |
+| Runs with damage to the log | 4,449, all halted with their files kept |
+| Seeds that failed a promise or any other property | 0 |
+
+A shorter campaign ran after 0.1.0, on commit 70b7e14: seeds 400,001 to 402,000 had 69,835 crashes, 1.0 million commits and 15 million outputs, and none failed.

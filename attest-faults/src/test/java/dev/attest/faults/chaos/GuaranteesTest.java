@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps docs/guarantees.md from naming a test, a fault or an invariant that no longer exists. */
+/** Keeps docs/testing.md from naming a test, a fault or an invariant that no longer exists. */
 class GuaranteesTest {
     private static final Path ROOT = Path.of("..");
 
@@ -23,12 +23,19 @@ class GuaranteesTest {
     void everyNamedClassAndMemberExists() throws IOException {
         List<Path> sources = listSources();
         List<MatchResult> references = REFERENCE
-                .matcher(Files.readString(ROOT.resolve("docs/guarantees.md")))
+                .matcher(Files.readString(ROOT.resolve("docs/testing.md")))
                 .results()
                 .toList();
+        StringBuilder simulation = new StringBuilder();
+        for (Path source : sources) {
+            if (source.getParent().endsWith("simulation") && Files.isRegularFile(source)) {
+                simulation.append(Files.readString(source));
+            }
+        }
         List<String> missing = new ArrayList<>();
         for (MatchResult reference : references) {
-            boolean exists = false;
+            // A property without a class has its name as a string literal.
+            boolean exists = reference.group(2) == null && simulation.indexOf('"' + reference.group(1) + '"') >= 0;
             for (Path source : sources) {
                 exists |= source.endsWith(reference.group(1) + ".java")
                         && (reference.group(2) == null
