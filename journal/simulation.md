@@ -35,7 +35,7 @@ Mutations that survived 2,000 seeds, a line coverage report and reading the runt
 - **`fence-before-tombstone` survived.** A partition cut all of a worker's connections or none, so no worker could commit on a stale view of the control topic, or append while its fence was stuck. With partitions of single connections it was caught at seed 1,119. It and `identity-before-claim` (seed 2,359) need more seeds than the build runs.
 - **`topic-id-check` survived.** A recreated input was empty, so its positions were out of range and the task halted anyway. It is now refilled.
 - **`disk-ahead-check` was caught only by luck.** Without it, repeated barriers grow the log past the disk's commit and the chain check halts the task. The mutation now removes both checks.
-- **Releasing the claims of a failed session without a fence survived, and was dropped as harmless.** The commit request is sent only after every record is acknowledged, so the next barrier waits for that transaction. That fence saves the transaction timeout, not a promise. A [second reading](fault-tests.md#a-review-of-the-changed-tests) restored the mutation, with a unit test.
+- **Releasing the claims of a failed session without a fence survived, and was dropped as harmless.** The commit request is sent only after every record is acknowledged, so the next barrier waits for that transaction. That fence saves the transaction timeout, not a promise. A [review](fault-tests.md#a-review-of-the-changed-tests) restored the mutation, with a unit test.
 - **The disk scan was written to find packed UUIDs and could not:** the store interleaves their digits. Its count of IDs found looked healthy because of the text IDs. It now claims only those.
 - **The clock stood still during a step,** so code that runs when time passes between two tasks was out of reach. It now ticks.
 
