@@ -20,4 +20,10 @@ Detection is one batched offset lookup per check interval. The choice was how to
 
 **Found on the way.** A copy whose last commit fell below the log start was marked as outdated at once, and an outdated copy is never checkpointed. After a truncation, the commits in its memory could be the last ones. It now saves them first.
 
+**Found in review**, each where a snapshot meets another feature, and each missed by the simulation:
+
+- The export of a key-value store shared its run readers with lookups, which was safe while an export was one call. A task answers queries between the records of a snapshot. A query for the last key ended the export after 208 of 2,000 entries, and one for the first key made it endless. It now has readers of its own.
+- A copy that was rebuilt from a snapshot names a rebuild start inside it once its first entries expire. The migration of the digests then skipped the whole snapshot, and refused a correct copy.
+- The next ordinary commit could reuse the snapshot's schema, whose offset is the snapshot's start, so that decoding it read the whole state again.
+
 **Not measured:** the pause at the main job's size. `reseed` still needs one transaction, because it replaces state instead of repeating it.

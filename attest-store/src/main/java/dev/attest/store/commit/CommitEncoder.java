@@ -19,6 +19,7 @@ public final class CommitEncoder {
     private final long intervalBytes;
     private int remainingCommitCount;
     private long remainingBytes;
+    private CommitHash lastHash = CommitHash.NONE;
 
     public CommitEncoder() {
         this(SCHEMA_INTERVAL_BYTES);
@@ -84,11 +85,15 @@ public final class CommitEncoder {
                 snapshotIndex,
                 sections);
         remainingBytes -= record.getByteCount();
+        lastHash = record.getHeader().hash();
         return record;
     }
 
+    /** The intervals count only this encoder's records, so the schema of another's, such as a snapshot's, is not reused. */
     private CommitHeader.@Nullable Extension findReusableSchema(CommitChain chain) {
         CommitHeader parent = chain.parent();
-        return parent != null && remainingCommitCount > 0 && remainingBytes > 0 ? parent.extension() : null;
+        return parent != null && parent.hash().equals(lastHash) && remainingCommitCount > 0 && remainingBytes > 0
+                ? parent.extension()
+                : null;
     }
 }

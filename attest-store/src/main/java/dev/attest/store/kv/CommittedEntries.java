@@ -10,6 +10,7 @@ import dev.attest.store.table.JobContext;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,14 @@ final class CommittedEntries implements KeyValueReader {
         return openCursor(from).collectEntries(to, limit);
     }
 
-    /** Returns the committed entries from {@code from} on. */
+    /** Returns all committed entries. Other reads do not move the cursor; it is valid until the entries or runs change. */
+    EntryCursor openIndependentCursor() {
+        List<EntryCursor> cursors = new ArrayList<>(order.openCursors(Bytes.EMPTY, this::findCommittedVersion));
+        cursors.add(RunList.mergeRuns(runs.copyRuns()));
+        return new MergingCursor(cursors);
+    }
+
+    /** Returns the committed entries from {@code from} on. Valid until the next read of this store. */
     EntryCursor openCursor(byte[] from) {
         return runs.openCursor(order.openCursors(from, this::findCommittedVersion), from);
     }

@@ -281,7 +281,7 @@ public final class KeyValueTable implements Table {
 
     @Override
     public SectionCursor openExport(int targetBytes, @Nullable FormatVersion exportVersion) {
-        return new SectionExporter(committed.openCursor(Bytes.EMPTY), state.content, context.name(), targetBytes);
+        return new SectionExporter(committed.openIndependentCursor(), state.content, context.name(), targetBytes);
     }
 
     /** Counts the snapshot that began at {@code start} as a complete sweep. */
