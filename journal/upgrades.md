@@ -42,6 +42,8 @@ Definitions are decided by log order: the first record of each epoch counts, and
 
 Dropping it needs a new commit format, and destroys data at once if the rollback was a mistake. It is kept instead, and the same name added later maps to a new generation. The cost: a removed key-value store keeps its space and its share of the sweep. The generations follow from the definition records, so they do not survive the loss of the control topic; the tasks then halt on a store that no definition names.
 
+A table that is added again is read from its start if the last commit's claim precedes the addition. That assumed that only a processing owner commits. An operator's commit or a snapshot carried the old position under a new claim, and a join then ran against the empty store. An operator's commit now keeps the claim offset of its state, and an owner commits the rewind before a snapshot.
+
 ## Roles of topics that version 1 pinned
 
 Its identity has no roles, but commits have a position for each input. The first new worker reads last commits until they confirm its inputs. Without any commit it runs no task until one appears or all workers agree.

@@ -186,7 +186,7 @@ public final class DamagedLog implements AutoCloseable {
             return findLastCommit(partition);
         }
         try (OperatorSession session = new OperatorSession(this, partition)) {
-            return session.getChain().parent();
+            return session.getLastCommit();
         }
     }
 

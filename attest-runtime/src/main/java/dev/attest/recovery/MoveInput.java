@@ -99,7 +99,7 @@ public final class MoveInput {
                 () -> {
                     try (OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
-                        session.commit(List.of(session.getChain().createProgressCommit(progress)));
+                        session.commit(List.of(session.createChain(last).createProgressCommit(progress)));
                     }
                 });
     }

@@ -98,8 +98,18 @@ final class OperatorSession implements AutoCloseable {
         return barrier;
     }
 
-    CommitChain getChain() {
-        return chain;
+    @Nullable
+    CommitHeader getLastCommit() {
+        return chain.parent();
+    }
+
+    /**
+     * Returns the chain for commits of the state at {@code source}. They keep its claim offset, which tells the next owner
+     * the agreement under which that state was computed.
+     */
+    CommitChain createChain(CommitHeader source) {
+        return new CommitChain(
+                chain.parent(), chain.nextOffset(), chain.sessionId(), source.claimOffset(), chain.minVersion());
     }
 
     /** Checks that the commit on which the action was planned, without a barrier, is the last one. */

@@ -114,7 +114,7 @@ public final class Reseed {
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
                         List<CommitRecord> records = new ArrayList<>();
-                        store.exportState(session.getChain(), progress, RECORD_BYTES, records::add);
+                        store.exportState(session.createChain(newest), progress, RECORD_BYTES, records::add);
                         session.commit(records);
                         session.deleteEarlierRecords();
                     }

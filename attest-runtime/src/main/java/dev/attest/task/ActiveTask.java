@@ -57,6 +57,10 @@ final class ActiveTask implements Participant {
     private boolean isStoreUsable = true;
     private boolean isEnlisted;
     private boolean isEnlistedForRepair;
+
+    /** A snapshot repeats the last commit's positions under this claim, after which no owner would rewind a table. */
+    private boolean hasUnsealedRewind;
+
     private boolean isInFlight;
     private boolean hasCaughtUp;
     private boolean isWaitingForThread;
@@ -89,6 +93,7 @@ final class ActiveTask implements Participant {
                 ? InputProgress.INITIAL
                 : AgreedStores.rewindAddedTables(
                         last.header(), context.program().getTopics(), agreement);
+        hasUnsealedRewind = last != null && !progress.equals(last.header().progress());
         Program program = context.program()
                 .retainDeadLetterTopic(agreement.getDefinition().topics().keySet());
         inputIds = InputTopicIds.getIds(program.getTopics().inputs(), progress, state.getDescription());
@@ -288,12 +293,15 @@ final class ActiveTask implements Participant {
             return null;
         }
         try {
-            CommitRecord record = isForRepair && !execution.hasStagedProgress() ? repair.sealNextRecord() : null;
+            CommitRecord record = isForRepair && !hasUnsealedRewind && !execution.hasStagedProgress()
+                    ? repair.sealNextRecord()
+                    : null;
             Collection<ProducerRecord<byte[], byte[]>> outputs = List.of();
             if (record == null) {
                 store.setMinFormatVersion(FormatVersion.forFeatureLevel(
                         context.ownership().control().getFeatureLevel().getNumber()));
                 Execution.Staged staged = execution.drain();
+                hasUnsealedRewind = false;
                 outputs = staged.outputs();
                 record = buffer.seal(
                         claim.getSession().getId(),

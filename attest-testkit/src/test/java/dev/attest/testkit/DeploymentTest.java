@@ -13,12 +13,18 @@ import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlRecord;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.Scheduler;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,6 +228,48 @@ class DeploymentTest {
 
     @Test
     void tableThatWasRolledBackIsReadAgain() {
+        deployment.deploy(addAndRollBackTable(), 0);
+        processValue("a");
+        assertResults("row");
+    }
+
+    @Test
+    void tableThatWasRolledBackIsReadAgainAfterAnOperatorsCommit() {
+        Application withTable = addAndRollBackTable();
+        processValue("a");
+        ControlRecord halt = new ControlRecord.Halt(0, "an input position is out of range");
+        var unusedAppend = deployment.operator.append(halt);
+        deployment.deploy(withTable, 0);
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
+            MoveInput.movePositions(log, List.of(0), Map.of("input", 0L), false);
+            Resume.clearHalts(log, List.of(0), false);
+        }
+        deployment.settle();
+        assertThat(deployment.readValues("output", 0)).containsExactly("a", "row");
+    }
+
+    @Test
+    void tableThatWasRolledBackIsReadAgainAfterASnapshotAndACrash() {
+        Application withTable = addAndRollBackTable();
+        processValue("a");
+        var table = deployment.cluster.getPartition(new TopicPartition("added", 0));
+        var changelog =
+                deployment.cluster.getPartition(new TopicPartition(Deployment.INTERNAL_TOPICS.getChangelog(), 0));
+        table.beginOutage();
+        deployment.deploy(withTable, 0);
+        changelog.deleteBefore(changelog.getOffsets().end());
+        deployment.scheduler.runFor(120_000);
+        assertThat(changelog.readCommitted(changelog.getOffsets().start()))
+                .anyMatch(record -> record.key() == null && record.value() != null);
+        deployment.killWorker(0);
+        table.endOutage();
+        deployment.deploy(withTable, 0);
+        processValue("b");
+        assertResults("a", "row");
+    }
+
+    /** Returns the application that has the table. */
+    private Application addAndRollBackTable() {
         Application withTable = Application.builder()
                 .addStore(STORE)
                 .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
@@ -237,9 +285,7 @@ class DeploymentTest {
         deployment.sendToAll("added", "row", START_MS);
         deployment.deploy(withTable, 0);
         deployment.deploy(FORWARDING, 0);
-        deployment.deploy(withTable, 0);
-        processValue("a");
-        assertResults("row");
+        return withTable;
     }
 
     @Test

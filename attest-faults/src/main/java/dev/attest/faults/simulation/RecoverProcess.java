@@ -100,7 +100,7 @@ final class RecoverProcess implements RecoveryEnvironment {
             if (record.topic().equals(environment.getTopics().getControl().topic())
                     && record.value() != null
                     && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Claim claim) {
-                history.addOperatorSession(claim.sessionId());
+                history.addOperatorSession(claim.sessionId(), offset);
             }
         });
         logs.add(log);

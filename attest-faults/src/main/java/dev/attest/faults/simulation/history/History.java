@@ -40,7 +40,7 @@ public final class History {
     private final List<Map<CommitHash, Integer>> ordinals = new ArrayList<>();
     private final Set<CommitOffset> commitOffsets = new HashSet<>();
     private final Set<UUID> sessions = new LinkedHashSet<>();
-    private final Set<UUID> operatorSessions = new HashSet<>();
+    private final Map<UUID, Long> operatorClaimOffsets = new HashMap<>();
 
     /** The offset from which each input is unprocessed. Damage moves it; an operator's commit does not. */
     private final Map<TopicPartition, Long> positions = new HashMap<>();
@@ -157,12 +157,18 @@ public final class History {
         return List.copyOf(sessions);
     }
 
-    public void addOperatorSession(UUID sessionId) {
-        operatorSessions.add(sessionId);
+    public void addOperatorSession(UUID sessionId, long claimOffset) {
+        operatorClaimOffsets.putIfAbsent(sessionId, claimOffset);
+    }
+
+    /** Returns the offset of the claim under which {@code commit} was written. An operator's header names an earlier one. */
+    public long getClaimOffset(CommitPoint commit) {
+        return operatorClaimOffsets.getOrDefault(
+                commit.header().sessionId(), commit.header().claimOffset());
     }
 
     public boolean isOperatorSession(UUID sessionId) {
-        return operatorSessions.contains(sessionId);
+        return operatorClaimOffsets.containsKey(sessionId);
     }
 
     /** Adds an operator's commit, which must leave the state as it is and continue at the first unprocessed input. */

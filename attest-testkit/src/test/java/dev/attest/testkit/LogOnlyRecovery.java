@@ -1,0 +1,75 @@
+package dev.attest.testkit;
+
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.recovery.RecoveryEnvironment;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Clock;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.io.FileSystem;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
+
+/** Runs those recovery actions on a {@link Deployment} that need neither a disk nor stopped workers. */
+record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
+    @Override
+    public String getApplicationId() {
+        return TestDriver.APPLICATION_ID;
+    }
+
+    @Override
+    public Log connect() {
+        return deployment.cluster.connect();
+    }
+
+    @Override
+    public Log connectForWriting(Topics topics) {
+        return connect();
+    }
+
+    @Override
+    public BlockingScheduling getScheduling() {
+        return new BlockingScheduling(getClock(), () -> deployment.scheduler.runFor(5));
+    }
+
+    @Override
+    public Clock getClock() {
+        return deployment.scheduler;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return deployment.scheduler.getRandom();
+    }
+
+    @Override
+    public Map<TopicPartition, Long> readPublishedOffsets() {
+        return Map.of();
+    }
+
+    @Override
+    public void printLine(String line) {}
+
+    @Override
+    public FileSystem getFileSystem() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public StateDirectory lockDirectory(Path path) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void requireStoppedWorkers() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<String> listTransactionalIds() {
+        throw new UnsupportedOperationException();
+    }
+}
