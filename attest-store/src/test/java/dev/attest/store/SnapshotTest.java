@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SnapshotTest {
     private static final UUID SESSION_ID = new UUID(2, 2);
     private static final StoreDefinition TOTALS = new StoreDefinition("totals", StoreDefinition.Kind.KEY_VALUE, 0);
+    private static final StoreDefinition SEEN = new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 1_000);
     private static final int KEY_COUNT = 2_000;
     private static final int RECORD_BYTES = 1_024;
     private static final int MAX_RECORD_COUNT = 1_000;
@@ -73,6 +74,30 @@ class SnapshotTest {
         commitBuffer(buffer, 0);
 
         assertThat(store.getLastCommit().header().extension().schemaOffset()).isEqualTo(endOffset);
+    }
+
+    @Test
+    void digestsMigrateAfterItsFirstEntriesHaveExpired() {
+        store.setMinFormatVersion(FormatVersion.V1);
+        WriteBuffer buffer = store.openWriteBuffer(List.of(SEEN));
+        for (int seconds = 0; seconds < 1_000; seconds++) {
+            buffer.getWindowedSet("seen").add(encodeKey(seconds), encodeKey(seconds), seconds);
+        }
+        commitBuffer(buffer, 1_000);
+        store.setMinFormatVersion(FormatVersion.V2);
+        commitBuffer(buffer, 1_000);
+        long firstSequence = store.getLastCommit().header().sequence() + 1;
+        writeSnapshot(() -> {});
+        rebuildStore();
+        commitBuffer(store.openWriteBuffer(List.of(SEEN)), 1_500);
+        assertThat(store.getLastCommit().header().rebuildStart().sequence()).isGreaterThan(firstSequence);
+        runMaintenance();
+
+        DigestMigration migration = store.startDigestMigration();
+
+        assertThat(log.stream().skip(migration.getStartOffset()).map(commit -> migration.addCommit(commit.record())))
+                .endsWith(true);
+        assertThat(store.startDigestMigration()).isNull();
     }
 
     private WriteBuffer writeTotals() {

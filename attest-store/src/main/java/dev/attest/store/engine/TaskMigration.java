@@ -45,9 +45,12 @@ record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> s
         CommitHeader header = record.getHeader();
         EncodedCommitRecord encoded = (EncodedCommitRecord) record;
         long startSequence = end.rebuildStart().sequence();
+        // The rebuild start moves into a snapshot as its first entries expire.
+        boolean isRepeated = encoded.getSnapshotIndex() != EncodedCommitRecord.NO_SNAPSHOT
+                && header.sequence() - encoded.getSnapshotIndex() > startSequence;
         for (TableSection section : encoded.getSections()) {
             WindowedSetTable.Migration set = sets.get(section.definition().name());
-            if (set != null && header.sequence() >= startSequence && !encoded.repeatsStateFor(startSequence)) {
+            if (set != null && header.sequence() >= startSequence && !isRepeated) {
                 set.addSection(section.openReader(), header.getVersion());
             }
         }
