@@ -7,6 +7,9 @@ import dev.attest.control.ControlRecord;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedPeerNetwork;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,11 +59,22 @@ class PeerFirewallTest extends LoadedFleetTestBase {
         return environment.cluster().getPartition(environment.getTopics().getControl());
     }
 
+    /** Omits the renewals of a producer rotation, which a worker appends while it still holds a claim on the task. */
     private long countNewClaims() {
-        return getControlPartition().readCommitted(initialOffset).stream()
-                .filter(record -> record.value() != null
-                        && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Claim)
-                .count();
+        Map<ByteBuffer, ControlRecord.Claim> liveClaims = new HashMap<>();
+        long count = 0;
+        for (var record : getControlPartition().readCommitted(0)) {
+            if (record.value() == null) {
+                liveClaims.remove(ByteBuffer.wrap(record.key()));
+            } else if (ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Claim claim) {
+                boolean isRenewal = liveClaims.values().stream()
+                        .anyMatch(live -> live.partition() == claim.partition()
+                                && live.worker().equals(claim.worker()));
+                count += record.offset() >= initialOffset && !isRenewal ? 1 : 0;
+                liveClaims.put(ByteBuffer.wrap(record.key()), claim);
+            }
+        }
+        return count;
     }
 
     /** Each round injects the fault at one worker after another, until all have it. */
