@@ -31,15 +31,15 @@ class LauncherTest {
     void heapHasItsDefaultSizeOnALargeMachine() throws IOException {
         assertThat(readFlags(16 * GIB, Map.of()))
                 .containsEntry("MaxHeapSize", Long.toString(1200L << 20))
-                .containsEntry("MaxNewSize", Long.toString(48L << 20))
-                .containsEntry("UseSerialGC", "true");
+                .containsEntry("MaxGCPauseMillis", "20")
+                .containsEntry("UseG1GC", "true");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
     void everyOptionsVariableCanSetTheCollectorAndTheHeap(String variable) throws IOException {
-        assertThat(readFlags(16 * GIB, Map.of(variable, "-XX:+UseG1GC -Xmx512m")))
-                .containsEntry("UseG1GC", "true")
+        assertThat(readFlags(16 * GIB, Map.of(variable, "-XX:+UseSerialGC -Xmx512m")))
+                .containsEntry("UseSerialGC", "true")
                 .containsEntry("MaxHeapSize", Long.toString(GIB / 2));
     }
 
