@@ -1,0 +1,45 @@
+# Filters outside the heap
+
+**Problem.** 1.66 billion IDs needed a heap of 10 GB, whose collections took up to 2.3 s.
+
+| Option | Verdict |
+| --- | --- |
+| Map the runs | An evicted page returns unverified, and a page fault delays every safepoint. Not built |
+| A mapped cache file with a checksum in each line | Survives the process, but has the same page faults and 1.6 times the false positives (calculated). Not built |
+| Shared memory | 64 MB in a default container, no huge pages, and it leaks after a kill. Not built |
+| Direct buffers | Limited to the heap's size by default, and without huge pages. Kept for the first 16 MiB, and as the fallback |
+| One mapping per filter | Filters below 2 MB get no huge page. Not built |
+| **Pages of 16 KiB in slabs from JNA, with `madvise`** | Chosen. A probe pays for a page table lookup |
+
+Slabs are never unmapped, so a stale read cannot crash. A reader checks after its reads that the region was not released, so it cannot use another region's bytes.
+
+## Results
+
+An otherwise idle machine with 32 cores ran six scenarios side by side on separate cores.
+
+One worker on two cores under a 4 GB control group, 26 tasks, 2,500 checked events/s, six runs. The imported IDs had 2 bytes, so filters had their real size and files 40% of it. No event repeated an imported ID.
+
+| IDs | Resident | p99 | Pages read per second, scrubs included | Longest collection | Kill to exit |
+| --- | --- | --- | --- | --- | --- |
+| 1.66 billion | 2.6 GB, 95% in huge pages | 136 to 141 ms | 0 to 348, and once 2,549 | 28 ms | 10 to 51 ms |
+| 166 million | 0.5 GB | 139 to 140 ms | 0 to 247 | 28 ms | 28 to 37 ms |
+| None | 0.2 GB | 126 to 128 ms | 0 to 193 | 34 ms | 13 to 30 ms |
+
+One core, 100 million UUIDs, a backlog of 14 million events from the launch on, and then 24 s of a rebuild; three runs.
+
+| JVM | CPU s of the backlog | Longest collection | Rebuilt MB |
+| --- | --- | --- | --- |
+| The release of version 1 | 33.1 to 37.3 | 70 ms | 1,947 to 2,185 |
+| Serial, young generation of 48 MB | 44.6 to 49.6 | 78 ms | 1,551 to 1,813 |
+| Serial, 300 MB | 41.8 to 48.4 | 84 ms | 1,487 to 1,911 |
+| **G1 with a goal of 20 ms** | 43.3 to 47.7 | 25 ms | 1,604 to 1,901 |
+| Java 17 with no option but 4 GB of memory (serial) | 53.8 to 57.5 | 80 ms | 1,650 to 1,686 |
+| Java 25 likewise, on two cores (G1) | 56.1 to 58.5 | 31 ms | 2,484 to 2,520 |
+
+**The backlog takes a third more CPU time than in the release, which misses the target.** That covers all changes since the release; the share of the page table was not isolated. Caching the runs' combined bucket digests, and packing two digits at a time, were not timed by themselves.
+
+The launcher lost its options for the generations. Its compiler options stay: with the others they save about a fifth of the CPU time, but were not timed one by one.
+
+## Wrong guess
+
+That a small young generation suffices. The serial collector's full collections still took 46 to 84 ms with no filter on the heap, and G1's barriers cost nothing measurable.
