@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.api.Handover;
+import dev.attest.log.CoalescingCursor;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
@@ -50,7 +51,7 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     private Cursor openCursor() {
-        return isTable || batchStart.offset() == LogReader.EARLIEST
+        Cursor fetched = isTable || batchStart.offset() == LogReader.EARLIEST
                 ? context.reader().openCursor(partition, batchStart, context.wakeup())
                 : context.reader()
                         .openGaplessCursor(
@@ -58,6 +59,7 @@ final class InputQueue implements Handover, AutoCloseable {
                                 batchStart,
                                 InputGaps.getFirstRequiredOffset(context.progress(), partition.topic()),
                                 context.wakeup());
+        return new CoalescingCursor(fetched);
     }
 
     @Override
