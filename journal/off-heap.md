@@ -36,7 +36,7 @@ One core, 100 million UUIDs, a backlog of 14 million events from the launch on, 
 | Java 17 with no option but 4 GB of memory (serial) | 53.8 to 57.5 | 80 ms | 1,650 to 1,686 |
 | Java 25 likewise, on two cores (G1) | 56.1 to 58.5 | 31 ms | 2,484 to 2,520 |
 
-**The backlog takes a third more CPU time than in the release, which misses the target.** That covers all changes since the release; the share of the page table was not isolated. Caching the runs' combined bucket digests, and packing two digits at a time, were not timed by themselves.
+**The backlog takes a third more CPU time than in the release, which misses the target.** That covers all changes since the release; the share of the page table was not isolated. One short profile on a loaded machine, with almost no filters, showed a similar loss and no single cause: 4% for the checksums of `VersionLog`, and 3% for `PartitionerEvidence.addKey`. Caching the runs' combined bucket digests, and packing two digits at a time, were not timed by themselves.
 
 The launcher lost its options for the generations. Its compiler options stay: with the others they save about a fifth of the CPU time, but were not timed one by one.
 
