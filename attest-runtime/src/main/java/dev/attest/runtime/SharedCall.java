@@ -39,7 +39,9 @@ public final class SharedCall<T> {
             isInFlight = result != null;
         }
         if (result != null) {
-            var unused = call.get().whenComplete((value, failure) -> {
+            CompletableFuture<T> outcome =
+                    CompletableFuture.completedFuture(call).thenCompose(Supplier::get);
+            var unused = outcome.whenComplete((value, failure) -> {
                 if (failure == null) {
                     result.complete(value);
                 } else {
