@@ -41,8 +41,22 @@ final class PartitionerEvidence {
         this.partitionCount = partitionCount;
     }
 
+    /** Adds {@code key} and returns true, unless it contradicts {@link #getPartitioner}. */
+    boolean tryAddKey(byte[] key) {
+        boolean isLearned = getPartitioner() != null;
+        if (isLearned && !isExpected(key)) {
+            return false;
+        }
+        addKey(key, isLearned ? 1 : 0);
+        return true;
+    }
+
     void addKey(byte[] key) {
-        for (int index = candidates.size() - 1; index >= 0; index--) {
+        addKey(key, 0);
+    }
+
+    private void addKey(byte[] key, int checkedCandidateCount) {
+        for (int index = candidates.size() - 1; index >= checkedCandidateCount; index--) {
             if (candidates.get(index).selectPartition(key, partitionCount) != partition) {
                 candidates.remove(index);
             }

@@ -146,10 +146,10 @@ final class StatePartitionCheck implements PartitionCheck {
         if (partitionCount == 1) {
             return;
         }
-        if (evidence.getPartitioner() != null && !evidence.isExpected(key)) {
+        if (!evidence.tryAddKey(key)) {
             requireRevocation();
+            evidence.addKey(key);
         }
-        evidence.addKey(key);
     }
 
     /** Workers that skip this task in queries must be able to learn of a contradicting key before it commits. */
