@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Swaps tasks between workers until each worker's tasks lead on few brokers, because the cost of a transaction grows with
  * the brokers that it touches.
  *
- * <p>A task is an outlier if its leader is not among its worker's most frequent ones. A swap lowers the number of
+ * <p>A task is an outlier if its leader is not among its worker's most frequent ones. It counts twice
+ * unless its leader is the next most frequent, so that outliers do not accumulate on one worker. A swap lowers the number of
  * outliers, or keeps it and raises the sum of the squared task counts per worker and leader. No swap adds
  * imbalance that {@link LoadCost} would act on.
  */
@@ -123,7 +124,8 @@ final class BrokerCost {
         Arrays.sort(counts);
         long cost = 0;
         for (int i = 0; i < counts.length; i++) {
-            cost += counts[i] * ((i < counts.length - maxGroupCount ? OUTLIER_COST : 0) - counts[i]);
+            int outlierWeight = Math.max(0, Math.min(2, counts.length - maxGroupCount - i));
+            cost += counts[i] * (outlierWeight * OUTLIER_COST - counts[i]);
         }
         return cost;
     }
