@@ -42,6 +42,9 @@ public record Heartbeat(
     /** The partitions of the copies with {@link CopyReport#isPartitioningUnchecked}. */
     private static final Tag UNCHECKED_PARTITIONING = Tag.createOptional(3);
 
+    /** {@link Details#intervalMs}. */
+    private static final Tag INTERVAL = Tag.createOptional(4);
+
     /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
     private static final int MAX_REASONS_LENGTH = 250_000;
 
@@ -52,9 +55,24 @@ public record Heartbeat(
         EXITED
     }
 
-    /** What changes rarely or is large. */
+    /**
+     * What changes rarely or is large.
+     *
+     * @param intervalMs the sender's {@code heartbeat.interval.ms}, or 0 if unknown
+     */
     public record Details(
-            String workerName, String zone, int threadCount, List<CopyReport> copies, Reachability reachability) {
+            String workerName,
+            String zone,
+            int threadCount,
+            List<CopyReport> copies,
+            Reachability reachability,
+            int intervalMs) {
+        /** Creates details with an unknown {@code intervalMs}. */
+        public Details(
+                String workerName, String zone, int threadCount, List<CopyReport> copies, Reachability reachability) {
+            this(workerName, zone, threadCount, copies, reachability, 0);
+        }
+
         /** Returns whether {@code next} differs in more than offsets, counters and durations. */
         boolean hasStateChanged(Details next) {
             if (copies.size() != next.copies.size() || !reachability.equals(next.reachability)) {
@@ -114,6 +132,9 @@ public record Heartbeat(
                     UNCHECKED_PARTITIONING,
                     field -> field.writeList(unchecked, copy -> field.writeLong(copy.partition())));
         }
+        if (details.intervalMs() > 0) {
+            writer.writeTagged(INTERVAL, field -> field.writeLong(details.intervalMs()));
+        }
         Reachability reachability = details.reachability();
         if (!reachability.equals(Reachability.UNKNOWN)) {
             writer.writeTagged(
@@ -165,7 +186,7 @@ public record Heartbeat(
         State state = reader.readEnum(State.class);
         long stalledMs = reader.readLong();
         List<Details> details = reader.readList(() -> readDetails(reader));
-        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING);
+        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL);
         return new Heartbeat(
                 worker, uptimeMs, state, stalledMs, details.isEmpty() ? null : addTaggedFields(reader, details.get(0)));
     }
@@ -186,7 +207,13 @@ public record Heartbeat(
                         REACHABILITY,
                         field -> new Reachability(field.readList(field::readCount), field.readList(field::readCount)))
                 .orElse(Reachability.UNKNOWN);
-        return new Details(details.workerName(), details.zone(), details.threadCount(), copies, reachability);
+        return new Details(
+                details.workerName(),
+                details.zone(),
+                details.threadCount(),
+                copies,
+                reachability,
+                reader.readTagged(INTERVAL, WireReader::readCount).orElse(0));
     }
 
     private static Stall readStall(WireReader reader) {

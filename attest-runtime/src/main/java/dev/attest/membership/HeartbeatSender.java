@@ -105,7 +105,8 @@ public final class HeartbeatSender {
                 settings.zone(),
                 settings.threadCount(),
                 report.copies(),
-                probe.poll(isStalled, election.isWitness(), nowMs));
+                probe.poll(isStalled, election.isWitness(), nowMs),
+                (int) Math.min(Integer.MAX_VALUE, settings.heartbeatIntervalMs()));
     }
 
     private void send(long nowMs, Heartbeat.Details latest, long stalledMs) {

@@ -133,8 +133,10 @@ public final class Membership {
     }
 
     private void restartTimeout(Member member, long nowMs) {
-        long extensionMs =
-                WorkerSettings.HEARTBEATS_PER_TIMEOUT * (context.getHeartbeatIntervalMs(member.getId()) - intervalMs);
+        Heartbeat.Details details = member.getDetails();
+        long memberIntervalMs =
+                Math.max(context.getHeartbeatIntervalMs(member.getId()), details == null ? 0 : details.intervalMs());
+        long extensionMs = WorkerSettings.HEARTBEATS_PER_TIMEOUT * (memberIntervalMs - intervalMs);
         member.deadlineMs = Math.max(nowMs + timeoutMs + extensionMs, reconnectDeadlineMs);
         member.hasAllowance = false;
     }

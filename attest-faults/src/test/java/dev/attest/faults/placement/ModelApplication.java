@@ -63,6 +63,9 @@ final class ModelApplication {
 
     long copyBytes;
 
+    /** The setting of the workers that start from now on. */
+    long heartbeatIntervalMs = 200;
+
     /** Whether input accumulates while a task does not run. */
     boolean hasBacklogs;
 
@@ -174,8 +177,8 @@ final class ModelApplication {
     }
 
     private ModelWorker startProcess(UUID directoryId, SortedMap<Integer, Long> disk, String zone) {
-        WorkerSettings settings =
-                new WorkerSettings("app", "", zone, 1, standbyCount, 100, 1 << 20, 200, 300, 10_000, 0, 30_000);
+        WorkerSettings settings = new WorkerSettings(
+                "app", "", zone, 1, standbyCount, 100, 1 << 20, heartbeatIntervalMs, 300, 10_000, 0, 30_000);
         ModelWorker worker = new ModelWorker(this, new WorkerId(directoryId, createId()), disk, settings);
         workers.put(worker.id, worker);
         return worker;

@@ -19,6 +19,24 @@ class StabilityTest {
 
     @ParameterizedTest
     @MethodSource(SEEDS)
+    void workerWithALongerHeartbeatIntervalKeepsItsTasks(int seed) {
+        ModelApplication application =
+                ModelApplication.start(new ModelApplication(seed, 24, 1, FeatureLevel.LEVEL_2), 3);
+        application.heartbeatIntervalMs = 3_000;
+        ModelWorker worker = application.startWorker();
+        application.scheduler.runFor(60_000);
+        application.resetCounters();
+
+        application.scheduler.runFor(30_000);
+
+        assertThat(application.listTasks(worker)).hasSizeGreaterThanOrEqualTo(5);
+        assertThat(application.ownerChangeCount).isZero();
+        worker.kill();
+        assertThat(application.waitUntilRunning()).isLessThan(16_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
     void outagesOfHeartbeatAndControlPartitionsMoveNothing(int seed) {
         ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
         SimulatedPartition heartbeat = application.cluster.getPartition(ModelApplication.TOPICS.getHeartbeat());
