@@ -9,6 +9,7 @@ import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Heartbeat;
 import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -84,18 +85,39 @@ final class ClusterStatusBuilder {
     private ClusterStatus.Task createTask(int partition, int leader, TaskControl task) {
         String haltReason = task.halt() == null ? null : task.halt().reason();
         if (task.placement() == null) {
-            return new ClusterStatus.Task(partition, leader, null, List.of(), haltReason);
+            return new ClusterStatus.Task(partition, leader, selectOwner(null, partition), List.of(), haltReason);
         }
         ControlRecord.Placement placement = task.placement().value();
-        WorkerId owner = placement.owner();
         return new ClusterStatus.Task(
                 partition,
                 leader,
-                owner == null ? null : createCopy(owner, partition),
+                selectOwner(placement.owner(), partition),
                 placement.standbys().stream()
                         .map(standby -> createCopy(standby, partition))
                         .toList(),
                 haltReason);
+    }
+
+    /** If all open copies have halted, the halt explains the missing owner: the control topic can have lost the placement. */
+    private ClusterStatus.@Nullable Copy selectOwner(@Nullable WorkerId placed, int partition) {
+        if (placed == null || !workers.containsKey(placed)) {
+            ClusterStatus.Copy halted = null;
+            boolean hasUsableCopy = false;
+            for (WorkerId worker : workers.keySet()) {
+                CopyReport report = reports.get(new CopyKey(worker, partition));
+                if (report != null && report.phase() == PhaseName.HALTED) {
+                    halted = halted == null || report.stall() != null || report.verdict() != null
+                            ? createCopy(worker, partition)
+                            : halted;
+                } else if (report != null && report.phase() != PhaseName.CLOSED) {
+                    hasUsableCopy = true;
+                }
+            }
+            if (halted != null && !hasUsableCopy) {
+                return halted;
+            }
+        }
+        return placed == null ? null : createCopy(placed, partition);
     }
 
     private ClusterStatus.Copy createCopy(WorkerId worker, int partition) {

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a {@link ClusterStatus} from the control and heartbeat topics, and writes nothing. */
 public final class ClusterStatusReader {
-    /** The wait for the next heartbeat of a worker before it is shown as down. */
-    private static final long LIVENESS_TIMEOUT_MS = 1_200;
-
     /** The heartbeats per worker to read back, which at the default interval include one with details. */
     private static final int BACKLOG_PER_WORKER = 15;
 
@@ -47,6 +44,7 @@ public final class ClusterStatusReader {
     private final Map<WorkerId, Heartbeat> heartbeats = new LinkedHashMap<>();
 
     private final Set<WorkerId> liveWorkers = new HashSet<>();
+    private final Map<WorkerId, HeartbeatGaps> gaps = new LinkedHashMap<>();
 
     private ClusterStatusReader(Log log, String applicationId) {
         this.log = log;
@@ -54,7 +52,7 @@ public final class ClusterStatusReader {
     }
 
     /**
-     * Blocks for about one heartbeat interval, or for about a second if a worker is down.
+     * Blocks for about one heartbeat interval, or for several if a worker is down.
      *
      * @return empty if the application's topics do not exist
      * @throws LogException if the log cannot be read
@@ -143,8 +141,10 @@ public final class ClusterStatusReader {
         }
         if (heartbeat.state() == Heartbeat.State.EXITED) {
             heartbeats.remove(heartbeat.worker());
+            gaps.remove(heartbeat.worker());
             return;
         }
+        gaps.computeIfAbsent(heartbeat.worker(), worker -> new HeartbeatGaps()).addHeartbeat(heartbeat.uptimeMs());
         heartbeats.merge(
                 heartbeat.worker(),
                 heartbeat,
@@ -158,11 +158,15 @@ public final class ClusterStatusReader {
     }
 
     private boolean hasAllHeartbeats(long waitedMs) {
+        long timeoutMs = gaps.values().stream()
+                .mapToLong(HeartbeatGaps::getTimeoutMs)
+                .max()
+                .orElse(HeartbeatGaps.MIN_TIMEOUT_MS);
         if (heartbeats.values().stream()
                 .anyMatch(heartbeat -> liveWorkers.contains(heartbeat.worker()) && heartbeat.details() == null)) {
-            return waitedMs >= LIVENESS_TIMEOUT_MS + MembershipSettings.DEFAULT.detailsIntervalMs();
+            return waitedMs >= timeoutMs + MembershipSettings.DEFAULT.detailsIntervalMs();
         }
-        return waitedMs >= LIVENESS_TIMEOUT_MS
+        return waitedMs >= timeoutMs
                 || (!heartbeats.isEmpty()
                         && liveWorkers.containsAll(heartbeats.keySet())
                         && control.listPartitions().stream()
