@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +64,19 @@ public final class ControlCodec {
 
     private static final TaggedFields.Tag PLACEMENT_TARGET = TaggedFields.Tag.createOptional(1);
 
+    /** No release writes a higher version byte under a key outside {@link #KEY_PATTERN}. */
+    private static final int MAX_RESERVED_VERSION = 7;
+
+    private static final Pattern KEY_PATTERN = Pattern.compile(
+            "(v\\d+|claim|placement|halt|decision|level|member|endpoint|partitioner|definition|identity)/.*|beacon|level-hold");
+
     private ControlCodec() {}
+
+    /** Returns whether no release can have written {@code value}, and {@code key} replaces no control record. */
+    static boolean isForeignRecord(String key, byte[] value) {
+        return (value.length == 0 || value[0] < 1 || value[0] > MAX_RESERVED_VERSION)
+                && !KEY_PATTERN.matcher(key).matches();
+    }
 
     /** Returns the key of version 2 that replaces {@code key}, if that is a placement's or a beacon's. */
     static String getSupersedingKey(String key) {

@@ -23,9 +23,12 @@ import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The live records of a prefix of the control topic. One thread applies records; any thread reads. */
 public final class ControlState implements ControlView {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlState.class);
     private static final int RECENT_BEACON_COUNT = 8;
 
     private final Map<String, Logged<ControlRecord>> recordsByKey = new HashMap<>();
@@ -43,12 +46,17 @@ public final class ControlState implements ControlView {
     private volatile @Nullable Agreement agreement;
     private volatile long position;
     private volatile long taskChangePosition;
+    private boolean hasLoggedForeignRecord;
 
     /** Applies {@code batch}, then reports each partition that it changed. */
     public void apply(Cursor.Batch batch, IntConsumer onTaskChanged) {
         SortedSet<Integer> changedPartitions = new TreeSet<>();
         for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
-            String key = new String(record.key(), StandardCharsets.UTF_8);
+            String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
+            if (record.value() != null && ControlCodec.isForeignRecord(key, record.value())) {
+                logForeignRecord(record);
+                continue;
+            }
             if (recordsByKey.containsKey(ControlCodec.getSupersedingKey(key))) {
                 continue;
             }
@@ -78,6 +86,16 @@ public final class ControlState implements ControlView {
         changedPartitions.forEach(onTaskChanged::accept);
     }
 
+    private void logForeignRecord(ConsumerRecord<byte[], byte[]> record) {
+        if (!hasLoggedForeignRecord) {
+            hasLoggedForeignRecord = true;
+            LOGGER.warn(
+                    "Skipping records of another producer in {}, the first at offset {}",
+                    record.topic(),
+                    record.offset());
+        }
+    }
+
     private void replaceOwner(WorkerId failed, long offset, Set<Integer> changedPartitions) {
         for (Map.Entry<Integer, TaskControl> entry : tasks.entrySet()) {
             TaskControl next = Succession.replaceOwner(entry.getValue(), failed, endpoints, offset);
@@ -96,7 +114,9 @@ public final class ControlState implements ControlView {
                     : new Logged<>(ControlCodec.decodeValue(record.value()), record.offset());
         } catch (StoreException e) {
             errorsByKey.put(
-                    key, "cannot read offset " + record.offset() + " of " + record.topic() + ": " + e.getMessage());
+                    key,
+                    "cannot read offset " + record.offset() + " of " + record.topic() + " with key '" + key + "': "
+                            + e.getMessage());
             return null;
         }
     }

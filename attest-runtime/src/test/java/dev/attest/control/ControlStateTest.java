@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.log.Cursor;
 import dev.attest.store.InputPosition;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,24 @@ class ControlStateTest {
                 new Cursor.Batch(List.of(new ConsumerRecord<>("control", 0, 5, key, null)), new InputPosition(6, -1)),
                 partition -> {});
         assertThat(state.getReadError()).isNull();
+    }
+
+    @Test
+    void skipsARecordOfAnotherProducer() {
+        for (String value : List.of("{\"payment_id\":\"x\"}", "", "\0avro", "\bprotobuf")) {
+            assertThat(readRecord("merchant", value).getReadError()).isNull();
+        }
+    }
+
+    @Test
+    void refusesAnOverwrittenClaimAndANewerFormatVersion() {
+        assertThat(readRecord("claim/0/1", "text").getReadError()).contains("key 'claim/0/1'");
+        assertThat(readRecord("new-type", "\3fields").getReadError()).contains("format version 3");
+    }
+
+    private static ControlState readRecord(String key, String value) {
+        return readLog(List.of(new ConsumerRecord<>(
+                "control", 0, 0, key.getBytes(StandardCharsets.UTF_8), value.getBytes(StandardCharsets.UTF_8))));
     }
 
     private static List<ConsumerRecord<byte[], byte[]>> generateLog(SplittableRandom random) {
