@@ -23,7 +23,10 @@ public final class Diagnosis {
         changes.forEach(change -> log.printLine("Every task: " + change));
         if (!changes.isEmpty()) {
             log.printLine(
-                    "Option: create any missing topic, stop every worker, and run 'attest recover repin --dry-run'.");
+                    Repin.findRefusal(log)
+                            .map(refusal -> "No action applies: " + refusal + ".")
+                            .orElse(
+                                    "Option: create any missing topic, stop every worker, and run 'attest recover repin --dry-run'."));
         }
         List<Integer> halted = log.selectHalted(List.of());
         for (int partition : halted) {

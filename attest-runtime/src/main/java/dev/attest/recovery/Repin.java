@@ -70,20 +70,11 @@ public final class Repin {
         List<Identity> pinned = log.getControl().getIdentities();
         Identity actual = log.getActualIdentity();
         int taskCount = log.getSource().getPartitionCount();
-        List<Optional<CommitHeader>> lastCommits = IntStream.range(0, taskCount)
-                .mapToObj(partition -> Optional.ofNullable(log.findLastCommit(partition)))
-                .toList();
-        Set<String> resized = listChangedTopics(pinned, actual, PinnedTopic::partitionCount);
-        resized.removeIf(topic -> !topic.equals(log.getTopics().getChangelog())
-                && lastCommits.stream()
-                        .flatMap(Optional::stream)
-                        .noneMatch(last -> last.progress().positions().containsKey(topic)));
-        if (!resized.isEmpty()) {
-            throw new IllegalStateException(
-                    "the partition count of " + resized
-                            + " has changed, so keys can have moved away from their state. Start a new application ID, and fill it with 'attest import'");
-        }
+        findRefusal(log).ifPresent(refusal -> {
+            throw new IllegalStateException(refusal);
+        });
         if (pinned.isEmpty()) {
+            List<Optional<CommitHeader>> lastCommits = listLastCommits(log);
             fenceAllSessions(log);
             restoreFeatureLevel(log, lastCommits);
         }
@@ -97,6 +88,34 @@ public final class Repin {
                 log,
                 "pin the current topics " + actual.topics().keySet(),
                 pinned.isEmpty() ? streamCommittedStores(log) : streamPinnedStores(log));
+    }
+
+    /** Returns why a changed partition count rules out a repin, and what to do instead. */
+    static Optional<String> findRefusal(DamagedLog log) {
+        if (!listMissingTopics(log).isEmpty()) {
+            return Optional.empty();
+        }
+        String changelog = log.getTopics().getChangelog();
+        Set<String> resized = listChangedTopics(
+                log.getControl().getIdentities(), log.getActualIdentity(), PinnedTopic::partitionCount);
+        resized.removeIf(topic -> !topic.equals(changelog)
+                && listLastCommits(log).stream()
+                        .flatMap(Optional::stream)
+                        .noneMatch(last -> last.progress().positions().containsKey(topic)));
+        if (resized.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "the partition count of " + resized + " has changed"
+                        + (resized.equals(Set.of(changelog))
+                                ? ". Stop every worker with SIGTERM. If the disks hold every task's last commit, delete the changelog and follow docs/runbook.md for a deleted changelog"
+                                : ", so keys can have moved away from their state. Start a new application ID, and fill it with 'attest import'"));
+    }
+
+    private static List<Optional<CommitHeader>> listLastCommits(DamagedLog log) {
+        return IntStream.range(0, log.getSource().getPartitionCount())
+                .mapToObj(partition -> Optional.ofNullable(log.findLastCommit(partition)))
+                .toList();
     }
 
     /** Lets workers with a shorter window join. The next worker that starts pins its own window. */
