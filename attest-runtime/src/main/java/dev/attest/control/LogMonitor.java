@@ -11,6 +11,7 @@ import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class LogMonitor implements AutoCloseable {
     private @Nullable String settingsFault;
     private @Nullable String topicsFault;
     private List<Identity> comparedIdentities = List.of();
+    private CompletableFuture<?> heartbeatTopicCreation = CompletableFuture.completedFuture(null);
     private long startedTicket;
     private long lastCheckMs;
 
@@ -194,6 +196,9 @@ public final class LogMonitor implements AutoCloseable {
         List<String> missing = program.getTopics().listAll().stream()
                 .filter(topic -> !latest.topics().containsKey(topic))
                 .toList();
+        if (missing.equals(List.of(program.getTopics().getHeartbeat().topic()))) {
+            recreateHeartbeatTopic();
+        }
         topicsFault =
                 missing.isEmpty() ? findUnevenInput(latest) : "topic " + String.join(", ", missing) + " does not exist";
         description = missing.isEmpty() ? latest : description;
@@ -201,6 +206,17 @@ public final class LogMonitor implements AutoCloseable {
             actual = Identities.createIdentity(program.getTopics(), latest, program.getStores());
         } else {
             actual = null;
+        }
+    }
+
+    /** The topic holds no durable state, and no identity record pins it. The next check repeats a failed attempt. */
+    private void recreateHeartbeatTopic() {
+        if (heartbeatTopicCreation.isDone()) {
+            heartbeatTopicCreation = log.createHeartbeatTopic().whenComplete((result, failure) -> {
+                if (failure != null) {
+                    LOGGER.warn("This worker did not recreate the heartbeat topic: {}", failure.getMessage());
+                }
+            });
         }
     }
 

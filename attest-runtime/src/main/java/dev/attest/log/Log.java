@@ -60,6 +60,11 @@ public interface Log extends AutoCloseable {
     /** Moves the log start of {@code partition} up to {@code offset}. */
     CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset);
 
+    /** Creates the heartbeat topic again. Fails if it exists. */
+    default CompletableFuture<?> createHeartbeatTopic() {
+        return CompletableFuture.failedFuture(new LogException("This log cannot create topics", null));
+    }
+
     /** Describes those of {@code topics} that exist. */
     CompletableFuture<LogDescription> describeTopics(List<String> topics);
 

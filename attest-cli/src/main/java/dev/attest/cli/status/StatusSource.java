@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -62,9 +63,23 @@ public final class StatusSource implements AutoCloseable {
     }
 
     public StatusView readStatus() {
-        return findStatus()
-                .orElseThrow(() -> new ConfigurationException("application " + applicationId
-                        + " has no topics on this cluster: check --application-id, or start a worker"));
+        return findStatus().orElseThrow(() -> new ConfigurationException(describeMissingTopics()));
+    }
+
+    private String describeMissingTopics() {
+        List<String> expected = Topics.createInternal(applicationId).listAll();
+        Set<String> existing = log.describeTopics(expected).join().topics().keySet();
+        if (existing.isEmpty()) {
+            return "application " + applicationId
+                    + " has no topics on this cluster: check --application-id, or start a worker";
+        }
+        List<String> missing =
+                expected.stream().filter(topic -> !existing.contains(topic)).toList();
+        return "application " + applicationId
+                + (missing.isEmpty()
+                        ? " has just created its topics: run the command again"
+                        : " lacks the topics " + missing
+                                + ": a worker creates them when it starts. See docs/runbook.md if they were deleted");
     }
 
     /** Polls until the application exists and its status satisfies {@code condition}. */

@@ -165,6 +165,52 @@ class LogDamageIT {
             waitForHalt(job, worker, "has 3 partitions");
             worker.stop();
             assertThat(job.runCommand("recover", "repin").requireExitCode(1)).contains("attest import");
+            assertThat(job.runCommand("recover").requireExitCode(1))
+                    .contains("attest import")
+                    .doesNotContain("repin");
+        }
+    }
+
+    @Test
+    void reseedsAChangelogThatGainedPartitions() {
+        try (PaymentsJob job = createJob("grown")) {
+            job.setProperty("log.check.interval.ms", 1_000);
+            ChildProcess worker = runAndStop(job).start();
+            job.waitForVerdicts();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .createPartitions(Map.of("grown-changelog", NewPartitions.increaseTo(3)))
+                    .all());
+            waitForHalt(job, worker, "has 3 tasks");
+            worker.stop();
+            assertThat(job.runCommand("recover").requireExitCode(1)).contains("delete the changelog");
+            deleteTopic("grown-changelog");
+            waitForHalt(job, worker.start(), "grown-changelog was recreated");
+            worker.stop();
+            job.runCommand("recover", "repin").requireExitCode(0);
+            job.runCommand("recover", "reseed", getDiskOption(job)).requireExitCode(0);
+            job.runCommand("recover", "set-aside", getDiskOption(job)).requireExitCode(0);
+            resumeAndCheck(job, worker);
+        }
+    }
+
+    @Test
+    void recreatesADeletedHeartbeatTopicWithoutARestart() {
+        try (PaymentsJob job = createJob("deleted")) {
+            job.setProperty("log.check.interval.ms", 1_000);
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(EVENT_COUNT);
+            job.checkResults();
+
+            deleteTopic("deleted-heartbeat");
+
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(worker.readLog()).contains("The checks on Kafka pass again"));
+            job.resendAndCheck();
+            job.waitForVerdicts();
+            worker.stop();
+            deleteTopic("deleted-heartbeat");
+            assertThat(job.runCommand("status").requireExitCode(2)).contains("lacks the topics [deleted-heartbeat]");
         }
     }
 

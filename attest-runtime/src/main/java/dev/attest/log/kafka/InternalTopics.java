@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
@@ -45,6 +46,21 @@ final class InternalTopics {
                 (config.getReplicationFactor() > 0 ? config.getReplicationFactor() : template.getReplicationFactor());
     }
 
+    /** Requires that {@code cluster} describes the input and output topics. */
+    static InternalTopics createForCluster(AttestConfig config, Topics topics, ClusterState cluster) {
+        Function<List<String>, List<TopicState>> selectUserTopics = names -> cluster.selectTopics(
+                names.stream().filter(name -> !topics.managed().contains(name)).toList());
+        List<TopicState> inputs = selectUserTopics.apply(topics.inputs());
+        List<TopicState> outputs = selectUserTopics.apply(topics.outputs());
+        return new InternalTopics(
+                config, topics, inputs.get(0).getPartitionCount(), (outputs.isEmpty() ? inputs : outputs).get(0));
+    }
+
+    NewTopic defineHeartbeatTopic() {
+        return defineSinglePartitionTopic(
+                topics.getHeartbeat(), Map.of("cleanup.policy", "delete", "retention.ms", "300000"));
+    }
+
     List<NewTopic> listAll() {
         List<NewTopic> all = new ArrayList<>();
         // The broker's timestamps make these topics independent of the workers' clocks.
@@ -55,8 +71,7 @@ final class InternalTopics {
                         "cleanup.policy", "compact",
                         "delete.retention.ms", String.valueOf(TOMBSTONE_RETENTION_MS),
                         "min.cleanable.dirty.ratio", "0.1")));
-        all.add(defineSinglePartitionTopic(
-                topics.getHeartbeat(), Map.of("cleanup.policy", "delete", "retention.ms", "300000")));
+        all.add(defineHeartbeatTopic());
         String unlimited = String.valueOf(Long.MAX_VALUE);
         for (String name : topics.managed()) {
             all.add(defineTaskTopic(

@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -50,6 +51,7 @@ public final class KafkaLog implements Log {
     private static final long CREATION_TIMEOUT_MS = 2_000;
     private static final long CLOSE_TIMEOUT_MS = 500;
 
+    private final AttestConfig config;
     private final Topics topics;
     private final ClientSettings settings;
     private final RequestLoop requests;
@@ -69,6 +71,7 @@ public final class KafkaLog implements Log {
     private volatile @Nullable MarkerGuard markerGuard;
 
     private KafkaLog(AttestConfig config, Topics topics) {
+        this.config = config;
         this.topics = topics;
         settings = new ClientSettings(config);
         try {
@@ -97,14 +100,7 @@ public final class KafkaLog implements Log {
         try {
             // Its connections are created on its own thread during the checks.
             RequestLoop appendLoop = log.getAppendLoop();
-            RequestLoop.Policy creation =
-                    new RequestLoop.Policy(BACKGROUND_CONNECTION, CREATION_TIMEOUT_MS, /* isRepeatable= */ true);
-            log.acceptCluster(new Provisioner(
-                            log.inspector,
-                            topic -> TopicCreation.createTopic(log.requests, creation, topic),
-                            config,
-                            topics)
-                    .prepareCluster());
+            log.acceptCluster(new Provisioner(log.inspector, log::createTopic, config, topics).prepareCluster());
             Stream.of(topics.getControl().topic(), topics.getHeartbeat().topic(), topics.getChangelog())
                     .forEach(appendLoop::addTopic);
             return log;
@@ -243,6 +239,23 @@ public final class KafkaLog implements Log {
                         requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION),
                         partition,
                         offset));
+    }
+
+    @Override
+    public CompletableFuture<?> createHeartbeatTopic() {
+        return Futures.translateFailure(
+                "create topic " + topics.getHeartbeat().topic(),
+                () -> inspector
+                        .describeCluster(topics.listAll())
+                        .thenCompose(cluster -> createTopic(InternalTopics.createForCluster(config, topics, cluster)
+                                .defineHeartbeatTopic())));
+    }
+
+    private CompletableFuture<?> createTopic(NewTopic topic) {
+        return TopicCreation.createTopic(
+                requests,
+                new RequestLoop.Policy(BACKGROUND_CONNECTION, CREATION_TIMEOUT_MS, /* isRepeatable= */ true),
+                topic);
     }
 
     @Override

@@ -44,7 +44,7 @@ final class Provisioner {
     ClusterState prepareCluster() {
         ClusterState cluster = waitFor("check the Kafka cluster", inspector.describeCluster(topics.listAll()));
         List<TopicState> inputs = getUserTopics(cluster, topics.inputs(), "Input");
-        List<TopicState> outputs = getUserTopics(cluster, topics.outputs(), "Output");
+        getUserTopics(cluster, topics.outputs(), "Output");
         if (inputs.stream().map(TopicState::getPartitionCount).distinct().count() != 1) {
             throw new ConfigurationException("Input topics must have the same partition count, but have "
                     + inputs.stream()
@@ -53,12 +53,9 @@ final class Provisioner {
         }
         requireSafe(cluster);
         if (!cluster.topics().keySet().containsAll(topics.listAll())) {
-            TopicState template = (outputs.isEmpty() ? inputs : outputs).get(0);
-            List<NewTopic> missing = new InternalTopics(
-                            config, topics, inputs.get(0).getPartitionCount(), template)
-                    .listAll().stream()
-                            .filter(topic -> !cluster.topics().containsKey(topic.name()))
-                            .toList();
+            List<NewTopic> missing = InternalTopics.createForCluster(config, topics, cluster).listAll().stream()
+                    .filter(topic -> !cluster.topics().containsKey(topic.name()))
+                    .toList();
             cluster.topics().putAll(createTopics(missing));
             requireSafe(cluster);
         }
