@@ -89,7 +89,9 @@ public record TaskRow(
         if (owner == null || owner.worker() == null) {
             return new Stall(
                     Stall.Cause.NO_LIVE_OWNER,
-                    owner == null ? "the task is not placed" : "the task's worker sends no heartbeats",
+                    owner == null
+                            ? "the task is not placed"
+                            : "no heartbeat of the task's worker arrives: it is down, disconnected, or throttled by a producer quota",
                     -1);
         }
         CopyReport report = owner.report();
