@@ -15,11 +15,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,10 +95,31 @@ class SharedBrokerIT {
             job.sendEvents(120_000);
             setProducerByteRate(20_000.0);
             ChildProcess worker = job.startWorker();
+            TopicPartition output = new TopicPartition(job.getOutputTopic(), 0);
+            await().atMost(Duration.ofMinutes(1)).until(() -> hasRecords(job.getOutputTopic(), 4));
+            exceedQuota(output);
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(
                             () -> assertThat(worker.readLog()).containsPattern("has not advanced for .*THROTTLED"));
             setProducerByteRate(null);
+        }
+    }
+
+    private static boolean hasRecords(String topic, int partitionCount) {
+        Map<TopicPartition, OffsetSpec> lookups = IntStream.range(0, partitionCount)
+                .boxed()
+                .collect(Collectors.toMap(index -> new TopicPartition(topic, index), index -> OffsetSpec.latest()));
+        return getResult(cluster.getAdmin().listOffsets(lookups).all()).values().stream()
+                .anyMatch(end -> end.offset() > 0);
+    }
+
+    /** Uses 20 s of the user's quota. A worker that is alone can shrink its transactions until no task stalls. */
+    private static void exceedQuota(TopicPartition partition) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", cluster.getBootstrapServers());
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            assertThat(producer.send(
+                            new ProducerRecord<>(partition.topic(), partition.partition(), null, new byte[400_000])))
+                    .succeedsWithin(Duration.ofMinutes(1));
         }
     }
 
