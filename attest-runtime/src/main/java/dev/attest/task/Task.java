@@ -57,6 +57,7 @@ public final class Task {
     private final Backoff copyBackoff = new Backoff(1_000, 60_000);
     private final RepeatedFinding lostPositions = new RepeatedFinding();
     private final RoleTracker roles = new RoleTracker();
+    private final TakeoverPreparation takeover = new TakeoverPreparation();
     private final LateClaims lateClaims;
     private Phase phase;
     private @Nullable StoreException reportedFailure;
@@ -236,7 +237,10 @@ public final class Task {
         if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
             follower.advance();
         }
-        if (isOwner && context.ownership().mayFenceClaimsBefore(control, Long.MAX_VALUE)) {
+        // In a handover, the claim is appended while the previous owner makes its last commit.
+        if (isOwner
+                && (following instanceof Standby
+                        || context.ownership().mayFenceClaimsBefore(control, Long.MAX_VALUE))) {
             reporter.markWaiting(host.getNowMs());
             Session session = host.getCommitCycle().getReadySession();
             if (session != null && host.hasReached(nextClaimMs)) {
@@ -260,6 +264,7 @@ public final class Task {
             }
         }
         if (following instanceof Standby) {
+            takeover.prepareIfDue(control, changelogPartition, context.log(), host.getNowMs());
             return follower.getPosition() < 0 ? new Restoring(follower) : phase;
         }
         if (isOwner || !follower.isCaughtUp() || !host.admitStandby(copy.open())) {
@@ -275,8 +280,10 @@ public final class Task {
             return leavePhase(null, host);
         }
         VerifiedState state = verifier.poll(agreement.listStoredStores());
-        if (verifier.hasAppendedBarrier()) {
+        if (verifier.hasAppendedBarrier() || verifier.getClaim().isAwaitingRelease()) {
             reporter.markProgress();
+        } else {
+            reporter.markWaiting(host.getNowMs());
         }
         if (verifier.hasFailed()) {
             nextClaimMs = host.getNowMs() + claimBackoff.recordFailure(host.getNowMs());
