@@ -113,7 +113,10 @@ final class BrokerFetcher {
             }
         }
         for (List<Demand> due : List.of(withoutOffset, behind, atEnd)) {
-            due.forEach(demand -> demand.cursor().state.recordAttempt(broker.id(), nowMs));
+            // A cursor with a long queue causes no request, so it waits for no response.
+            due.stream()
+                    .filter(Demand::isLow)
+                    .forEach(demand -> demand.cursor().state.recordAttempt(broker.id(), nowMs));
         }
         if (!atEnd.isEmpty() && !isShortPolling) {
             Node connection = BrokerConnections.getConnection(broker, 1);
