@@ -135,6 +135,11 @@ public final class CommitCycle implements AutoCloseable {
         return committer.getStall(nowMs);
     }
 
+    /** Returns whether a quota ended the last session, and no transaction has committed since. */
+    public boolean wasSessionEndedByQuota() {
+        return committer.wasSessionEndedByQuota();
+    }
+
     /** Ends the stall of a thread that has lost all its tasks, and so has no commit that could end it. */
     public void clearStall() {
         committer.clearStall();

@@ -24,6 +24,11 @@ final class CommitHealth {
         return isRetry;
     }
 
+    /** Returns whether a quota ended the last session, and no transaction has committed since. */
+    boolean wasEndedByQuota() {
+        return lastEndReason != null && lastEndReason.contains("throttled by a");
+    }
+
     void recordOutcome(boolean isCommitted) {
         isRetry = !isCommitted;
         if (isCommitted) {

@@ -218,6 +218,10 @@ final class Committer {
         return health.describeStall(writer, nowMs - Math.min(nowMs, sinceMs));
     }
 
+    boolean wasSessionEndedByQuota() {
+        return health.wasEndedByQuota();
+    }
+
     void clearStall() {
         health.clearStall();
     }

@@ -48,6 +48,21 @@ final class Blockers {
             Stall blocker = running.task().findBlocker();
             return COMMIT.equals(blocker) ? describeCommit(host) : blocker;
         }
+        Stall blocker = findOwnershipBlocker(phase, host);
+        if (blocker != null
+                && (blocker.cause() == Cause.FENCE_PENDING || blocker.cause() == Cause.SUSPENDED)
+                && host.getCommitCycle().wasSessionEndedByQuota()) {
+            // Claims and barriers share the quota.
+            return new Stall(
+                    Cause.THROTTLED,
+                    "a Kafka quota ended the last session; " + blocker.detail(),
+                    blocker.durationMs(),
+                    blocker.isMovable());
+        }
+        return blocker;
+    }
+
+    private @Nullable Stall findOwnershipBlocker(Phase phase, TaskHost host) {
         if (phase instanceof Phase.Acquiring acquiring) {
             return acquiring.verifier().hasAppendedBarrier()
                     ? describeRestore(acquiring.verifier().getFollower(), host.getNowMs())
