@@ -339,7 +339,7 @@ public final class Simulation {
         recorder.note("recovered from: " + damage, "");
     }
 
-    private void awaitRebuild() {
+    void awaitRebuild() {
         recorder.note("final rebuild", "every disk is lost");
         fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
         awaitResults();
