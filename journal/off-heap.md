@@ -40,6 +40,21 @@ One core, 100 million UUIDs, a backlog of 14 million events from the launch on, 
 
 The launcher lost its options for the generations. Its compiler options stay: with the others they save about a fifth of the CPU time, but were not timed one by one.
 
+## Profile with filters
+
+One core of a loaded machine, 40 million UUIDs, a backlog of 10 million events from the launch on, with JFR. Each row is one run, so differences of a few percent in CPU time are noise. The release was not profiled with this input.
+
+| Variant | CPU s | Of the task thread | Samples in `FilterProbe` |
+| --- | --- | --- | --- |
+| Page table lookup and load in one loop | 43.5 | 18.8 | 597 of 3,301 |
+| The same with the serial collector, sized as in the release | 41.9 | 18.5 | 637 of 3,234 |
+| The same with five more `dontinline` commands, for the commit of a call, partition check, output and checksum | 44.4 | 19.3 | 599 of 3,376 |
+| **Page table lookups in a loop of their own** (`gatherLongs`) | 42.5 | 17.4 | 445 of 3,046 |
+
+The load of each line's first word is the largest single cost, and still has 12% of the samples. The likely cause is that the checks of `ByteBuffer.getLong` lengthen the loop, so that fewer cache misses overlap than with an array. An unchecked load was not tried.
+
+Of the other samples, the checksums of `VersionLog` have 4%, flushes and merges 6%, and `CallRevocation` under 1%. `PartitionerEvidence.addKey` was not among the top methods. Outside the samples, the compilers take 9 s and the collector 3 s. C2 spends 0.2 to 0.8 s of wall time on the static initializer of `AESCrypt`, probably because the launcher lowers its package's thresholds.
+
 ## Wrong guess
 
 That a small young generation suffices. The serial collector's full collections still took 46 to 84 ms with no filter on the heap, and G1's barriers cost nothing measurable.

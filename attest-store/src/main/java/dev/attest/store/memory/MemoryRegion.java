@@ -63,6 +63,21 @@ public final class MemoryRegion {
                 .getLong(PageAllocator.getSlabOffset(page) + ((index << 3) & (PAGE_BYTES - 1)));
     }
 
+    /**
+     * Stores {@link #getLong} of the first {@code count} {@code indexes} in {@code target}. The page table has a loop of
+     * its own, because the processor overlaps more cache misses in a shorter loop.
+     */
+    public void gatherLongs(int[] indexes, int count, long[] target) {
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            target[position] =
+                    PageAllocator.getAddress(pages[index >>> (PAGE_BITS - 3)]) + ((index << 3) & (PAGE_BYTES - 1));
+        }
+        for (int position = 0; position < count; position++) {
+            target[position] = PageAllocator.getLong(target[position]);
+        }
+    }
+
     /** Returns the bytes from position {@code 4 * index}. */
     public int getInt(int index) {
         return (int) (getLong(index >>> 1) >>> (Integer.SIZE * (index & 1)));

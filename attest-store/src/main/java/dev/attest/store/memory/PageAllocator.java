@@ -69,6 +69,14 @@ final class PageAllocator {
         return (page << MIN_PAGE_BITS) & (SLAB_BYTES - 1);
     }
 
+    static long getAddress(int page) {
+        return (long) page << MIN_PAGE_BITS;
+    }
+
+    static long getLong(long address) {
+        return SLABS[(int) (address >>> SLAB_BITS)].getLong((int) address & (SLAB_BYTES - 1));
+    }
+
     static synchronized long getUsedBytes() {
         return usedBytes;
     }

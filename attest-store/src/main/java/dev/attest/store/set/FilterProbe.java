@@ -60,9 +60,7 @@ final class FilterProbe {
         for (int index = 0; index < size; index++) {
             offsets[index] = filter.getOffset(hashes[start + index]);
         }
-        for (int index = 0; index < size; index++) {
-            firstWords[index] = words.getLong(offsets[index]);
-        }
+        words.gatherLongs(offsets, size, firstWords);
         int count = 0;
         for (int index = 0; index < size; index++) {
             survivors[count] = index;
