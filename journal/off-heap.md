@@ -51,6 +51,8 @@ One core of a loaded machine, 40 million UUIDs, a backlog of 10 million events f
 | The same with five more `dontinline` commands, for the commit of a call, partition check, output and checksum | 44.4 | 19.3 | 599 of 3,376 |
 | **Page table lookups in a loop of their own** (`gatherLongs`) | 42.5 | 17.4 | 445 of 3,046 |
 
+A second pair, with the cores swapped, gave 40.4 s and 551 samples before, and 39.5 s and 456 after. So the gain is about 2%, and most of the loss remains.
+
 The load of each line's first word is the largest single cost, and still has 12% of the samples. The likely cause is that the checks of `ByteBuffer.getLong` lengthen the loop, so that fewer cache misses overlap than with an array. An unchecked load was not tried.
 
 Of the other samples, the checksums of `VersionLog` have 4%, flushes and merges 6%, and `CallRevocation` under 1%. `PartitionerEvidence.addKey` was not among the top methods. Outside the samples, the compilers take 9 s and the collector 3 s. C2 spends 0.2 to 0.8 s of wall time on the static initializer of `AESCrypt`, probably because the launcher lowers its package's thresholds.
