@@ -26,3 +26,5 @@ A version 1 disk names only its changelog's ID, and `repin` deletes the identity
 The actions block, so their wait is injected and runs the simulation's events. The model ignores the positions that the operator commits: it keeps its own first unprocessed offset, so a skip or a repeat shows as a wrong result.
 
 The first 78 runs had 16 failures. Six were the foreign text. The others had one cause that the review had missed: a command read below the last stable offset, and so overlooked the previous command's commit, whose marker was late or whose process had crashed. `resume` then cleared a halt without resolving the position. A command now reads its commit back, and fences any remaining claim before it plans.
+
+A later seed moved an input position backwards after a reseed, and the first guess blamed the checker. The product was wrong: a lost tail ended inside a commit of several parts, and the reader skipped the record that failed, which began the next commit. A disk without that commit then counted as the newest, so its input was processed again. With such tails forced, 9 of 60 seeds fail if the reader resumes after that record, and none if it resumes at it.

@@ -128,6 +128,29 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void reseedAppliesTheCommitThatFollowsATornOne() {
+        String topic = environment.getTopics().getChangelog();
+        SimulatedPartition changelog = environment.getPartition(topic, 0);
+        var last = changelog.readCommitted(0).stream()
+                .filter(record -> record.key() == null && record.value() != null)
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+        changelog.loseTail(last.offset());
+        // The format version, part index 0, one remaining part, and one byte of the body.
+        byte[] tornPart = {last.value()[0], 0, 1, 0};
+        environment.cluster().append(new ProducerRecord<>(topic, 0, null, tornPart));
+        environment.cluster().append(new ProducerRecord<>(topic, 0, null, last.value()));
+        machine.setEnabled(true);
+        stopWorker();
+
+        runAction(olderDisk, RecoveryActionsTest::reseedTask);
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
     void mirroredChangelogIsResumedOnlyAfterAReseed() {
         String changelog = environment.getTopics().getChangelog();
         var records = environment.getPartition(changelog, 0).readCommitted(0);
