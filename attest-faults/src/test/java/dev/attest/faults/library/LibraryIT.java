@@ -13,6 +13,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.config.ConfigurationException;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -63,8 +64,10 @@ class LibraryIT {
     void everyFeatureIsExactlyOnceAcrossKills() {
         try (LocalCluster cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests())) {
             List<String> outputs = List.of("joined", "reports", AllFeatures.DEAD_LETTERS);
+            // START_MS is beyond the default retention, so the broker would delete the records 30 s after its start.
             Stream.concat(Stream.of("regions", "events"), outputs.stream())
-                    .forEach(topic -> cluster.createTopic(topic, PARTITION_COUNT));
+                    .forEach(topic -> ClusterAdmin.createTopic(
+                            cluster.getAdmin(), topic, PARTITION_COUNT, Map.of("retention.ms", "-1")));
             Map<String, Object> settings =
                     Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", "read_committed");
             try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer());
