@@ -45,7 +45,7 @@ All results were correct in each row. The first four rows share one set of machi
 | Destroyed disk, s | 0.135; 0.135; 0.138; 0.152; 0.146 | 0.936; 0.941; 1.05 | 6.48 |
 | Until its copies were rebuilt and settled, s | 13.3; 13.8; 14.8; 18.3; 14.3 | 10.0; 12.9; 14.2 | |
 
-The backlog lost 30%. Each new check had been timed alone on a loaded machine and found small or within the noise; their sum was timed too late. d3fd379 came after these runs and saves about 2%. [off-heap.md](off-heap.md) has the profile. A bisection on an idle machine is the next step.
+The backlog lost 30%. Several of the new checks had been timed alone on a loaded machine and found small or within the noise; their sum was timed too late. d3fd379 came after these runs and saves about 2%. [off-heap.md](off-heap.md) has the profile. A bisection on an idle machine is the next step.
 
 ## A halt that looked like a defect
 
