@@ -89,10 +89,12 @@ class SharedBrokerIT {
     }
 
     @Test
-    void workerNamesAQuotaAsTheCauseOfAStall(@TempDir Path directory) {
+    void workerNamesAQuotaAsTheCauseOfAStall(@TempDir Path directory) throws InterruptedException {
         try (PaymentsJob job =
                 new PaymentsJob(cluster, directory, "throttled", 4, Duration.ofDays(7), Workload.DEFAULT)) {
             job.sendEvents(120_000);
+            // Once any quota has existed, the broker charges the input to the same user, for 11 windows of 1 s.
+            Thread.sleep(13_000);
             setProducerByteRate(20_000.0);
             ChildProcess worker = job.startWorker();
             TopicPartition output = new TopicPartition(job.getOutputTopic(), 0);

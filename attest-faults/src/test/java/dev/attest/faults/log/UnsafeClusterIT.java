@@ -4,6 +4,7 @@ import static dev.attest.faults.log.LogFixture.PARTITION_COUNT;
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -14,8 +15,10 @@ import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +32,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,10 +76,16 @@ class UnsafeClusterIT {
             Log log = fixture.openLog();
             String topic = suffix.startsWith("-") ? fixture.topics.applicationId() + suffix : suffix;
             ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-            String original = getResult(admin.describeConfigs(List.of(resource)).all())
-                    .get(resource)
-                    .get(key)
-                    .value();
+            // The broker that answers may not know the new topic yet.
+            String original = await().atMost(Duration.ofMinutes(1))
+                    .ignoreException(UnknownTopicOrPartitionException.class)
+                    .until(
+                            () -> getResult(admin.describeConfigs(List.of(resource))
+                                            .all())
+                                    .get(resource)
+                                    .get(key)
+                                    .value(),
+                            Objects::nonNull);
             setTopicSetting(fixture, resource, key, value);
             try {
                 assertRefused(fixture, log, "Topic " + topic + " has " + key + "=" + value);
