@@ -3,8 +3,7 @@
 **Problem.** A [rebuild through Kafka](rebuild.md) reaches about 2 million IDs/s on one core, and its formats allow 12
 million at best. The target for a new copy was 10 million. Runs are immutable, so a peer can send them as they are.
 
-**Outcome.** A [patch](../experiments/state-transfer/README.md) passes its simulated tests. It has neither passed on real
-processes nor been timed, so it stays outside the product. The options below were weighed by reasoning, not measured.
+The options below were weighed by reasoning, not measured.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

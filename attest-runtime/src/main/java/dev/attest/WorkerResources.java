@@ -8,6 +8,7 @@ import dev.attest.log.kafka.KafkaLog;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.peer.tls.TlsPeerNetwork;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.TransferSettings;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
@@ -28,7 +29,12 @@ import java.util.random.RandomGenerator;
 
 /** The real log, state directory and background threads of one worker. */
 record WorkerResources(
-        Log log, StateDirectory directory, ExecutorService background, SplittableRandom random, PeerNetwork peers)
+        Log log,
+        StateDirectory directory,
+        ExecutorService background,
+        SplittableRandom random,
+        PeerNetwork peers,
+        TransferSettings transferSettings)
         implements AutoCloseable {
     /** Opens the log and the directory in parallel: both are on the path from a restart to its first result. */
     static WorkerResources open(AttestConfig config, Topics topics) {
@@ -49,7 +55,8 @@ record WorkerResources(
                     directory,
                     background,
                     random,
-                    TlsPeerNetwork.open(config.getPeerSettings()));
+                    TlsPeerNetwork.open(config.getPeerSettings()),
+                    config.getTransferSettings());
         } catch (RuntimeException e) {
             var unused = log.thenAccept(Log::close);
             if (directory != null) {
@@ -61,7 +68,7 @@ record WorkerResources(
     }
 
     WorkerEnvironment createEnvironment(WorkerListener listener) {
-        return new WorkerEnvironment(log, directory, Clock.SYSTEM, random, listener, peers);
+        return new WorkerEnvironment(log, directory, Clock.SYSTEM, random, listener, peers, transferSettings);
     }
 
     @Override

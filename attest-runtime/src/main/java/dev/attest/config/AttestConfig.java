@@ -11,6 +11,7 @@ import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
 import static org.apache.kafka.common.config.ConfigDef.Type.LONG;
 import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
 
+import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreOptions;
@@ -50,6 +51,8 @@ public final class AttestConfig {
     public static final String PEER_HOST = "peer.host";
     public static final String PEER_ADVERTISED_HOST = "peer.advertised.host";
     public static final String PEER_ADVERTISED_PORT = "peer.advertised.port";
+    public static final String TRANSFER_BYTES_PER_SECOND = "transfer.bytes.per.second";
+    public static final String TRANSFER_MIN_BYTES = "transfer.min.bytes";
 
     private static final String EXACTLY_ONCE = "exactly_once_v2";
 
@@ -162,6 +165,20 @@ public final class AttestConfig {
                     between(1, FeatureLevel.LATEST.getNumber()),
                     LOW,
                     "The highest feature level that this worker agrees to. It does not lower the application's level.")
+            .define(
+                    TRANSFER_BYTES_PER_SECOND,
+                    LONG,
+                    TransferSettings.DEFAULT.bytesPerSecond(),
+                    atLeast(0),
+                    LOW,
+                    "The rate at which this worker receives other workers' files for its new copies. 0 rebuilds them from the changelog only.")
+            .define(
+                    TRANSFER_MIN_BYTES,
+                    LONG,
+                    TransferSettings.DEFAULT.minBytes(),
+                    atLeast(0),
+                    LOW,
+                    "The least state that this worker sends as files. A copy that lacks less reads the changelog.")
             .define(
                     PEER_PORT,
                     INT,
@@ -313,6 +330,10 @@ public final class AttestConfig {
                 values.getString(PEER_ADVERTISED_HOST),
                 values.getInt(PEER_ADVERTISED_PORT),
                 values.getList(BOOTSTRAP_SERVERS));
+    }
+
+    public TransferSettings getTransferSettings() {
+        return new TransferSettings(values.getLong(TRANSFER_BYTES_PER_SECOND), values.getLong(TRANSFER_MIN_BYTES));
     }
 
     /** Returns the user's settings for {@code scope}, without prefix. They include secrets. */

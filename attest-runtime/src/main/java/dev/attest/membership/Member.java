@@ -128,9 +128,7 @@ public final class Member {
             scoreCopy(copy, nowMs);
             inputLag += copy.phase() == PhaseName.RUNNING ? copy.inputLag() : 0;
             isRebuilding |= copy.phase() == PhaseName.RESTORING && copy.isRebuilding() && copy.changelogLag() != 0;
-            if (previous != null
-                    && previous.phase() == PhaseName.RESTORING
-                    && copy.changelogOffset() > previous.changelogOffset()) {
+            if (previous != null && previous.phase() == PhaseName.RESTORING && copy.hasAdvancedSince(previous)) {
                 restoreProgressMs = nowMs;
             }
         }

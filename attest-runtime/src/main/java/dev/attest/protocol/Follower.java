@@ -57,7 +57,7 @@ public final class Follower implements AutoCloseable {
         return copy;
     }
 
-    Changelog getChangelog() {
+    public Changelog getChangelog() {
         return changelog;
     }
 
@@ -224,6 +224,13 @@ public final class Follower implements AutoCloseable {
             retryAtMs = host.getNowMs() + RETRY_DELAY_MS;
             return -1;
         }
+    }
+
+    /** Stops reading. The next {@link #advance} starts from the commit that the copy has then. */
+    public void reset() {
+        close();
+        rebuildEnd = null;
+        offsetsAfterLoss = null;
     }
 
     @Override

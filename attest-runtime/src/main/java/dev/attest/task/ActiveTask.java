@@ -19,11 +19,13 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
+import dev.attest.transfer.CheckpointServer;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -46,6 +48,7 @@ final class ActiveTask implements Participant {
     private final TopicPartition changelog;
     private final ChangelogRepair repair;
     private final MigrationReader migration;
+    private final CheckpointServer checkpoints;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final TaskHost host;
@@ -110,6 +113,7 @@ final class ActiveTask implements Participant {
                         context.queries().bind(host, /* isDryRun= */ false)));
         failures.prepareExecution();
         execution.setFailurePolicy(failures);
+        checkpoints = new CheckpointServer(context.transfers(), changelog.partition(), store, host);
     }
 
     SessionClaim getClaim() {
@@ -138,6 +142,7 @@ final class ActiveTask implements Participant {
             return true;
         }
         migration.advance();
+        serveTransfers();
         store.setInputLag(execution.getInputLag());
         if (!Backpressure.admitWrite(store, host)) {
             return false;
@@ -168,6 +173,14 @@ final class ActiveTask implements Participant {
             }
             host.recordProcessing(execution.getProcessedCount() - previousCount);
             enlistStagedWork();
+        }
+    }
+
+    private void serveTransfers() {
+        checkpoints.poll(context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2));
+        if (!isEnlisted && !isInFlight && !isAbandoned && checkpoints.findPendingAnchor() != null) {
+            host.getCommitCycle().enlist(this, 0);
+            isEnlisted = true;
         }
     }
 
@@ -289,7 +302,10 @@ final class ActiveTask implements Participant {
         enlistedBytes = 0;
         boolean isForRepair = isEnlistedForRepair;
         isEnlistedForRepair = false;
-        if (isAbandoned || claim.getSession().hasEnded() || !(isForRepair || execution.hasStagedProgress())) {
+        boolean isForAnchor = !repair.isActive() && checkpoints.findPendingAnchor() != null;
+        if (isAbandoned
+                || claim.getSession().hasEnded()
+                || !(isForRepair || isForAnchor || execution.hasStagedProgress())) {
             return null;
         }
         try {
@@ -306,7 +322,7 @@ final class ActiveTask implements Participant {
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
-                        staged.progress().withTopicIds(inputIds));
+                        checkpoints.updateAnchor(staged.progress().withTopicIds(inputIds)));
             }
             List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;
@@ -341,6 +357,7 @@ final class ActiveTask implements Participant {
             if (isStoreUsable) {
                 state.applyCommit(record);
                 repair.onApplied(record.record());
+                checkpoints.onCommitted(record);
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());
@@ -362,6 +379,7 @@ final class ActiveTask implements Participant {
     void close() {
         isAbandoned = true;
         repair.close();
+        checkpoints.close();
         migration.close();
         execution.close();
         if (isStoreUsable) {

@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.runtime.Stall;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,12 @@ public record CopyReport(
 
     public boolean isCaughtUpStandby() {
         return phase == PhaseName.STANDBY && changelogLag <= MAX_CAUGHT_UP_LAG;
+    }
+
+    /** Returns whether the copy has read changelog, or its transfer has advanced, which its verdict's reason shows. */
+    public boolean hasAdvancedSince(CopyReport previous) {
+        return changelogOffset > previous.changelogOffset
+                || (isRebuilding() && previous.isRebuilding() && !Objects.equals(verdict, previous.verdict));
     }
 
     public boolean isRebuilding() {

@@ -28,6 +28,7 @@ final class LocalCopy implements Replica {
     private @Nullable TaskStore store;
     private @Nullable String damage;
     private @Nullable String rebuildReason;
+    private @Nullable String transferProgress;
     private CopyRole role = CopyRole.UNPLACED;
     private boolean isForeign;
     private long closedOffset;
@@ -120,6 +121,26 @@ final class LocalCopy implements Replica {
     @Nullable
     String getRebuildReason() {
         return rebuildReason;
+    }
+
+    void setTransferProgress(@Nullable String progress) {
+        transferProgress = progress;
+    }
+
+    /** Returns the reason of the rebuild with the progress of its transfer, or null without a rebuild. */
+    @Nullable
+    String describeRebuild() {
+        return transferProgress == null ? rebuildReason : transferProgress + "; " + rebuildReason;
+    }
+
+    /** Deletes damaged files or an unfinished rebuild. The caller has found that the log can rebuild them. */
+    void wipeForTransfer() {
+        wipeIfDamaged();
+        if (getLastCommit() != null) {
+            String reason = rebuildReason;
+            wipe("a transfer replaces the unfinished rebuild");
+            rebuildReason = reason;
+        }
     }
 
     private long getLastSequence() {

@@ -50,6 +50,7 @@ public final class Task {
     private final TopicPartition changelogPartition;
     private final TaskContext context;
     private final LocalCopy copy;
+    private final PeerCopySource peerSource;
     private final TaskReporter reporter;
     private final FailedRecords failures;
     private final CommittedReads reads = new CommittedReads();
@@ -70,6 +71,7 @@ public final class Task {
         this.context = context;
         changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);
         copy = new LocalCopy(partition, context);
+        peerSource = new PeerCopySource(partition, copy, context);
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(partition, copy, new Blockers(failures), context.listener(), onTransition);
@@ -235,7 +237,14 @@ public final class Task {
         Follower follower = following.follower();
         long previousAppliedCount = follower.getAppliedCount();
         if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
-            follower.advance();
+            if (following instanceof Restoring && peerSource.advanceCopy(follower, host)) {
+                return phase;
+            }
+            CopySource.CHANGELOG.advanceCopy(follower, host);
+        } else {
+            peerSource.cancel();
+            // Opening deletes the files of the transfer.
+            copy.open();
         }
         // In a handover, the claim is appended while the previous owner makes its last commit.
         if (isOwner
@@ -378,6 +387,7 @@ public final class Task {
 
     /** Leaves the current phase, towards {@link Halted} if there is a {@code fault} and else towards {@link Closed}. */
     private Phase leavePhase(@Nullable Fault fault, TaskHost host) {
+        peerSource.cancel();
         Suspension suspension;
         if (phase instanceof Running running) {
             suspension = new Suspension(running.task().getClaim(), running.task());

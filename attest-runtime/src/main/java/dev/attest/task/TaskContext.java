@@ -6,8 +6,10 @@ import dev.attest.peer.PeerNetwork;
 import dev.attest.program.Program;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.StateDirectory;
+import dev.attest.transfer.TransferService;
 
 /** What all tasks of a worker share. Thread-safe. */
 public record TaskContext(
@@ -21,6 +23,7 @@ public record TaskContext(
         Clock clock,
         WorkerListener listener,
         PeerNetwork peers,
+        TransferService transfers,
         SharedQueries queries) {
     /** Describes a worker without a peer network. */
     public TaskContext(
@@ -33,7 +36,18 @@ public record TaskContext(
             LogMonitor monitor,
             Clock clock,
             WorkerListener listener) {
-        this(settings, program, log, directory, diskSpace, ownership, monitor, clock, listener, PeerNetwork.DISABLED);
+        this(
+                settings,
+                program,
+                log,
+                directory,
+                diskSpace,
+                ownership,
+                monitor,
+                clock,
+                listener,
+                PeerNetwork.DISABLED,
+                TransferSettings.DEFAULT);
     }
 
     public TaskContext(
@@ -46,7 +60,8 @@ public record TaskContext(
             LogMonitor monitor,
             Clock clock,
             WorkerListener listener,
-            PeerNetwork peers) {
+            PeerNetwork peers,
+            TransferSettings transferSettings) {
         this(
                 settings,
                 program,
@@ -58,6 +73,7 @@ public record TaskContext(
                 clock,
                 listener,
                 peers,
+                new TransferService(peers, transferSettings),
                 new SharedQueries(log, program.getTopics(), monitor, clock));
     }
 }

@@ -121,7 +121,7 @@ public final class TaskReporter {
                         : null;
         if (follower != null) {
             changelogLag = follower.getLag();
-            String rebuildReason = copy.getRebuildReason();
+            String rebuildReason = copy.describeRebuild();
             shownVerdict = rebuildReason == null ? verdict : new Verdict(Verdict.Kind.REBUILD, rebuildReason);
             offset = follower.isAnchored() ? Math.max(offset, follower.getPosition()) : offset;
         }

@@ -100,7 +100,8 @@ final class ControlLoop extends Loop {
                 monitor,
                 environment.clock(),
                 environment.listener(),
-                environment.peers());
+                environment.peers(),
+                environment.transferSettings());
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())

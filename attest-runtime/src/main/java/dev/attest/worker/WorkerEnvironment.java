@@ -3,6 +3,7 @@ package dev.attest.worker;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.TransferSettings;
 import dev.attest.store.StateDirectory;
 import dev.attest.task.WorkerListener;
 import java.util.random.RandomGenerator;
@@ -14,7 +15,8 @@ public record WorkerEnvironment(
         Clock clock,
         RandomGenerator.SplittableGenerator random,
         WorkerListener listener,
-        PeerNetwork peers) {
+        PeerNetwork peers,
+        TransferSettings transferSettings) {
     /** Describes a worker without a peer network. */
     public WorkerEnvironment(
             Log log,
@@ -22,6 +24,6 @@ public record WorkerEnvironment(
             Clock clock,
             RandomGenerator.SplittableGenerator random,
             WorkerListener listener) {
-        this(log, directory, clock, random, listener, PeerNetwork.DISABLED);
+        this(log, directory, clock, random, listener, PeerNetwork.DISABLED, TransferSettings.DEFAULT);
     }
 }

@@ -2,8 +2,10 @@ package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Loop;
+import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the production worker and store, on a simulated disk, log, clock and threads. */
@@ -36,6 +39,8 @@ final class WorkerProcess {
     private final SimulatedFileSystem fileSystem;
     private final SimulatedLog log;
     private final SimulatedPeerNetwork peers;
+    private UnaryOperator<PeerNetwork> peerDecorator = UnaryOperator.identity();
+    private TransferSettings transferSettings = TransferSettings.DEFAULT;
     private final SkewedClock clock;
     private final ProcessObserver observer;
     private final List<SimulatedThread> threads = new ArrayList<>();
@@ -93,6 +98,12 @@ final class WorkerProcess {
 
     SimulatedPeerNetwork getPeers() {
         return peers;
+    }
+
+    /** Requires that the worker has not started. */
+    void configureTransfers(TransferSettings newSettings, UnaryOperator<PeerNetwork> decorator) {
+        transferSettings = newSettings;
+        peerDecorator = decorator;
     }
 
     SkewedClock getClock() {
@@ -241,7 +252,14 @@ final class WorkerProcess {
         Worker started = new Worker(
                 settings,
                 environment.workload().getProgram(),
-                new WorkerEnvironment(log, StoreObserver.observe(directory, observer), clock, random, observer, peers));
+                new WorkerEnvironment(
+                        log,
+                        StoreObserver.observe(directory, observer),
+                        clock,
+                        random,
+                        observer,
+                        peerDecorator.apply(peers),
+                        transferSettings));
         worker = started;
         environment.recorder().note("worker started", name + " is " + started.getId());
         for (Loop loop : started.getActors()) {

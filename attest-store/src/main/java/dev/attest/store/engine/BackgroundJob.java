@@ -22,6 +22,7 @@ final class BackgroundJob implements Runnable, JobContext {
     private volatile boolean isCancelled;
     private volatile boolean isDone;
     private volatile Runnable yieldAction = () -> {};
+    private volatile Runnable doneAction = () -> {};
 
     BackgroundJob(TaskDirectory directory, long seed, Consumer<JobContext> work) {
         this.directory = directory;
@@ -42,6 +43,7 @@ final class BackgroundJob implements Runnable, JobContext {
             closeFiles();
         } finally {
             isDone = true;
+            doneAction.run();
         }
     }
 
@@ -91,6 +93,11 @@ final class BackgroundJob implements Runnable, JobContext {
         if (isCancelled) {
             throw new CancellationException("the store was closed");
         }
+    }
+
+    /** {@code action} runs on the job's thread, after {@link #isDone} has become true. */
+    void setDoneAction(Runnable action) {
+        doneAction = action;
     }
 
     void setYieldAction(Runnable action) {

@@ -17,10 +17,14 @@ final class JobQueue {
         CHECKPOINT,
         /** A verification for which an owner waits. */
         VERIFICATION,
+        /** Writes a few chunks of a peer's checkpoint. */
+        TRANSFER,
         /** Until it ends, an owner's lookups need several reads each. No lower priority starts meanwhile. */
         OWNER_LOAD,
         /** Until it ends, an owner's lookups need one read each. No lower priority starts meanwhile. */
         DEFERRED_LOAD,
+        /** Reads all files of a peer's checkpoint. */
+        TRANSFER_VERIFICATION,
         STANDBY_LOAD,
         MERGE,
         SCRUB;
@@ -63,7 +67,7 @@ final class JobQueue {
         return switch (priority) {
             case CHECKPOINT -> new Lane(priority, Integer.MAX_VALUE, rate, 0);
             case OWNER_LOAD -> new Lane(priority, 4, rate, 0);
-            case VERIFICATION, STANDBY_LOAD -> new Lane(priority, 1, rate, 0);
+            case VERIFICATION, TRANSFER, TRANSFER_VERIFICATION, STANDBY_LOAD -> new Lane(priority, 1, rate, 0);
             case DEFERRED_LOAD -> new Lane(priority, 1, rate, options.checkpointIntervalMs() / LOAD_DELAY_DIVISOR);
             case MERGE -> new Lane(priority, options.maxConcurrentMerges(), rate, startDelayMs);
             case SCRUB -> new Lane(priority, 1, options.scrubBytesPerSecond(), startDelayMs);

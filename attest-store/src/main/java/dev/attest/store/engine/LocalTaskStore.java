@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -10,6 +11,7 @@ import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
+import dev.attest.store.PinnedCheckpoint;
 import dev.attest.store.Snapshot;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
@@ -37,6 +39,7 @@ final class LocalTaskStore implements TaskStore {
     private TaskState state;
     private Maintenance maintenance;
     private @Nullable TaskWriteBuffer buffer;
+    private @Nullable CheckpointInstaller installer;
     private CopyRole role = CopyRole.STANDBY;
     private FormatVersion minVersion = FormatVersion.V1;
 
@@ -138,10 +141,7 @@ final class LocalTaskStore implements TaskStore {
 
     @Override
     public void planRebuild(@Nullable CommitRecord lastCommit) {
-        requireUsable();
-        if (state.getLastCommit() != null) {
-            throw new IllegalStateException("the store of task " + identity.partition() + " is not empty");
-        }
+        requireEmpty();
         state.setRebuildPlan(lastCommit == null ? RebuildPlan.NONE : RebuildPlan.fromCommit(lastCommit));
     }
 
@@ -255,6 +255,32 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public @Nullable PinnedCheckpoint pinCheckpoint() {
+        requireUsable();
+        return maintenance.publisher.pinCheckpoint();
+    }
+
+    @Override
+    public CheckpointReceiver receiveCheckpoint(byte[] manifest, Runnable onJobDone) {
+        cancelInstaller();
+        installer = new CheckpointInstaller(shared, directory, identity, manifest, this::requireEmpty, onJobDone);
+        return installer;
+    }
+
+    private void cancelInstaller() {
+        if (installer != null) {
+            installer.cancel();
+        }
+    }
+
+    private void requireEmpty() {
+        requireUsable();
+        if (state.getLastCommit() != null) {
+            throw new IllegalStateException("the store of task " + identity.partition() + " is not empty");
+        }
+    }
+
+    @Override
     public long getDiskBytes() {
         long byteCount = 0;
         for (FileReference file : maintenance.publisher.getLiveFiles().keySet()) {
@@ -304,6 +330,7 @@ final class LocalTaskStore implements TaskStore {
     /** Cancels all jobs and releases all memory and descriptors. */
     private void fail(String reason) {
         failure = reason;
+        cancelInstaller();
         maintenance.close();
         dropBuffer();
         state.close();

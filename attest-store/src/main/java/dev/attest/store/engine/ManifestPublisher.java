@@ -26,6 +26,7 @@ final class ManifestPublisher {
     /** The files that no manifest can name any more. */
     private final List<BlockFile> obsoleteFiles = new ArrayList<>();
 
+    private final List<CheckpointPin> pins = new ArrayList<>();
     private @Nullable Manifest staged;
     private @Nullable Manifest durable;
     private @Nullable BackgroundJob job;
@@ -43,6 +44,17 @@ final class ManifestPublisher {
 
     void setDurableManifest(Manifest manifest) {
         durable = manifest;
+    }
+
+    /** Keeps the files of the durable manifest until the result is closed. Returns null unless it is complete. */
+    @Nullable
+    CheckpointPin pinCheckpoint() {
+        if (durable == null || !durable.range().isComplete()) {
+            return null;
+        }
+        CheckpointPin pin = new CheckpointPin(directory, durable);
+        pins.add(pin);
+        return pin;
     }
 
     /** Returns the files that the tables use. */
@@ -99,9 +111,13 @@ final class ManifestPublisher {
 
     private boolean startJob() {
         Manifest manifest = staged;
-        if (!obsoleteFiles.isEmpty()) {
-            List<BlockFile> unusedFiles = List.copyOf(obsoleteFiles);
-            onJobDone = obsoleteFiles::clear;
+        pins.removeIf(CheckpointPin::isClosed);
+        List<BlockFile> unusedFiles = new ArrayList<>(obsoleteFiles);
+        for (CheckpointPin pin : pins) {
+            unusedFiles.removeIf(file -> pin.containsFile(file.getReference()));
+        }
+        if (!unusedFiles.isEmpty()) {
+            onJobDone = () -> obsoleteFiles.removeAll(unusedFiles);
             job = new BackgroundJob(
                     directory,
                     0,

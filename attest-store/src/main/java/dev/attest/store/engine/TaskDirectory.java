@@ -6,6 +6,7 @@ import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.io.FileSystem;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,6 +70,23 @@ final class TaskDirectory {
             throw describeFailure("create the directory", e);
         }
         return new BlockFileWriter(fileSystem, path, id, cancellationCheck);
+    }
+
+    /** Reads bytes as the disk holds them, with their checksums. */
+    byte[] readRawBytes(FileReference reference, long position, int byteCount) {
+        try (FileSystem.ReadableFile file = fileSystem.openFile(path.resolve(reference.getFileName()))) {
+            byte[] bytes = new byte[byteCount];
+            file.read(ByteBuffer.wrap(bytes), position);
+            return bytes;
+        } catch (IOException e) {
+            throw describeFailure("read " + reference.getFileName(), e);
+        }
+    }
+
+    /** Creates a file for the results of another copy's {@link #readRawBytes}. */
+    FileSystem.WritableFile createRawFile(FileReference reference) throws IOException {
+        createDirectory();
+        return fileSystem.createFile(path.resolve(reference.getFileName()));
     }
 
     /** Publishes a manifest, all of whose files have synced content. */

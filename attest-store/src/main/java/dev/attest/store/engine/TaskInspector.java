@@ -10,6 +10,7 @@ import dev.attest.store.TaskReport;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.FileReference;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.kv.KeyValueTable;
 import dev.attest.store.set.WindowedSetFactory;
@@ -98,28 +99,37 @@ public final class TaskInspector {
             Function<TaskIdentity, TaskIdentity> expectedIdentity,
             @Nullable Consumer<DigestMigration> onAudit) {
         TaskDirectory directory = new TaskDirectory(fileSystem, applicationDirectory, partition);
-        List<BlockFile> files = new ArrayList<>();
         AtomicReference<TaskReport.@Nullable Content> content = new AtomicReference<>();
+        Evidence evidence = EvidenceCheck.checkDirectory(
+                directory,
+                expectedIdentity,
+                manifest -> content.set(verifyFiles(fileSystem, manifest, directory::openFile, onAudit)));
+        return new TaskReport(partition, evidence, content.get());
+    }
+
+    /** Throws {@link CorruptionException} unless the files match {@code manifest}; with {@code onAudit}, entry by entry. */
+    static TaskReport.Content verifyFiles(
+            FileSystem fileSystem,
+            Manifest manifest,
+            Function<FileReference, BlockFile> fileOpener,
+            @Nullable Consumer<DigestMigration> onAudit) {
+        List<BlockFile> files = new ArrayList<>();
         try (TaskState state = new TaskState(TableFactories.createForTool(fileSystem))) {
-            Evidence evidence = EvidenceCheck.checkDirectory(directory, expectedIdentity, manifest -> {
-                state.loadManifest(manifest, reference -> {
-                    BlockFile file = directory.openFile(reference);
-                    files.add(file);
-                    return file;
-                });
-                state.verifyDigest();
-                if (onAudit != null) {
-                    files.forEach(
-                            file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
-                    if (manifest.range().isComplete()) {
-                        state.getStores().forEach(store -> store.table().verifyContent());
-                        Optional.ofNullable(TaskMigration.startMigration(state, WindowedSetTable::startAudit))
-                                .ifPresent(onAudit);
-                    }
-                }
-                content.set(state.describeContent(manifest.identity()));
+            state.loadManifest(manifest, reference -> {
+                BlockFile file = fileOpener.apply(reference);
+                files.add(file);
+                return file;
             });
-            return new TaskReport(partition, evidence, content.get());
+            state.verifyDigest();
+            if (onAudit != null) {
+                files.forEach(file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
+                if (manifest.range().isComplete()) {
+                    state.getStores().forEach(store -> store.table().verifyContent());
+                    Optional.ofNullable(TaskMigration.startMigration(state, WindowedSetTable::startAudit))
+                            .ifPresent(onAudit);
+                }
+            }
+            return state.describeContent(manifest.identity());
         } finally {
             files.forEach(BlockFile::close);
         }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,29 @@ public final class BlockFile implements AutoCloseable {
         } catch (IOException e) {
             throw new StoreException("cannot open " + path + ": " + e, e);
         }
+    }
+
+    /** Returns a view that passes the size of each read to {@code observer} first. Closing it closes this file. */
+    public BlockFile observeReads(IntConsumer observer) {
+        BlockFile view = new BlockFile(path, reference, new FileSystem.ReadableFile() {
+            @Override
+            public long getLength() throws IOException {
+                return file.getLength();
+            }
+
+            @Override
+            public void read(ByteBuffer target, long position) throws IOException {
+                observer.accept(target.remaining());
+                file.read(target, position);
+            }
+
+            @Override
+            public void close() throws IOException {
+                file.close();
+            }
+        });
+        view.label = label;
+        return view;
     }
 
     public FileReference getReference() {

@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.Bytes;
@@ -38,6 +39,19 @@ final class RunReader extends EntryCursor {
     RunReader(Run run, DoubleSupplier cacheBytes, @Nullable MemoryAccount memory) {
         this.run = run;
         cache = new PageCache(run, cacheBytes, memory);
+    }
+
+    /** Throws {@link CorruptionException} unless the filters and indexes of {@code run} lead to each of its entries. */
+    static void verifyLookups(Run run) {
+        RunReader entry = new RunReader(run, () -> 0, null).seek(Bytes.EMPTY);
+        RunReader lookup = new RunReader(run, () -> 0, null);
+        while (entry.advance()) {
+            if (!lookup.findEntry(entry.getKey(), Entries.hashKey(entry.getKey()))
+                    || !Arrays.equals(lookup.getValue(), entry.getValue())) {
+                throw new CorruptionException("an entry in page %d of %s contradicts the index or filter"
+                        .formatted(entry.pageIndex, run.getFile().getReference().getFileName()));
+            }
+        }
     }
 
     Run getRun() {
