@@ -14,7 +14,9 @@
   </licenses>
 
   <modules>
+    <module>attest-api</module>
     <module>attest-store</module>
+    <module>attest-kafka</module>
     <module>attest-runtime</module>
     <module>attest-testkit</module>
     <module>attest-payments</module>
@@ -64,7 +66,17 @@
       </dependency>
       <dependency>
         <groupId>dev.attest</groupId>
+        <artifactId>attest-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.attest</groupId>
         <artifactId>attest-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.attest</groupId>
+        <artifactId>attest-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

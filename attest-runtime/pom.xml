@@ -7,28 +7,24 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>attest-runtime</artifactId>
-  <description>The public API and the worker runtime.</description>
+  <description>The worker. An application depends on this artifact.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.attest</groupId>
+      <artifactId>attest-api</artifactId>
+    </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
       <artifactId>attest-store</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.attest</groupId>
+      <artifactId>attest-kafka</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

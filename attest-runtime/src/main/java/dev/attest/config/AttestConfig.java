@@ -11,6 +11,7 @@ import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
 import static org.apache.kafka.common.config.ConfigDef.Type.LONG;
 import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
 
+import dev.attest.log.kafka.KafkaConfig;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
@@ -28,7 +29,7 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 
 /** The validated, immutable configuration of one worker. {@code docs/configuration.md} lists the keys. */
-public final class AttestConfig {
+public final class AttestConfig implements KafkaConfig {
     public static final String BOOTSTRAP_SERVERS = "bootstrap.servers";
     public static final String APPLICATION_ID = "application.id";
     public static final String STATE_DIR = "state.dir";
@@ -267,6 +268,7 @@ public final class AttestConfig {
         return settings;
     }
 
+    @Override
     public String getApplicationId() {
         return values.getString(APPLICATION_ID);
     }
@@ -298,7 +300,7 @@ public final class AttestConfig {
         return Math.max(heapBytes / 8, Math.min(heapBytes / 5 * 3, heapBytes / 4 * 3 - UNBUDGETED_HEAP_BYTES));
     }
 
-    /** Returns -1 if the number comes from the first output topic. */
+    @Override
     public int getReplicationFactor() {
         return values.getInt(REPLICATION_FACTOR);
     }
@@ -339,6 +341,26 @@ public final class AttestConfig {
     /** Returns the user's settings for {@code scope}, without prefix. They include secrets. */
     public Map<String, Object> getOverrides(KafkaScope scope) {
         return overrides.select(scope);
+    }
+
+    @Override
+    public Map<String, Object> getAdminSettings() {
+        return getOverrides(KafkaScope.ADMIN);
+    }
+
+    @Override
+    public Map<String, Object> getConsumerSettings() {
+        return getOverrides(KafkaScope.CONSUMER);
+    }
+
+    @Override
+    public Map<String, Object> getProducerSettings() {
+        return getOverrides(KafkaScope.PRODUCER);
+    }
+
+    @Override
+    public Map<String, Object> getTopicSettings() {
+        return getOverrides(KafkaScope.TOPIC);
     }
 
     /** Returns all settings, with secrets redacted. */

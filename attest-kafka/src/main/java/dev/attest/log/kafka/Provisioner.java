@@ -1,8 +1,6 @@
 package dev.attest.log.kafka;
 
-import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
-import dev.attest.config.KafkaScope;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import java.util.List;
@@ -26,13 +24,13 @@ final class Provisioner {
 
     private final Function<NewTopic, CompletableFuture<?>> topicCreator;
     private final ClusterInspector inspector;
-    private final AttestConfig config;
+    private final KafkaConfig config;
     private final Topics topics;
 
     Provisioner(
             ClusterInspector inspector,
             Function<NewTopic, CompletableFuture<?>> topicCreator,
-            AttestConfig config,
+            KafkaConfig config,
             Topics topics) {
         this.inspector = inspector;
         this.topicCreator = topicCreator;
@@ -128,7 +126,7 @@ final class Provisioner {
             return future.join();
         } catch (CompletionException e) {
             Throwable cause = Futures.unwrapCause(e);
-            Object servers = config.getOverrides(KafkaScope.ADMIN).get(AttestConfig.BOOTSTRAP_SERVERS);
+            Object servers = config.getAdminSettings().get("bootstrap.servers");
             throw new ConfigurationException(
                     "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describeError(cause)),
                     cause);

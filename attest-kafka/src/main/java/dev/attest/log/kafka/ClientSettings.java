@@ -1,7 +1,5 @@
 package dev.attest.log.kafka;
 
-import dev.attest.config.AttestConfig;
-import dev.attest.config.KafkaScope;
 import dev.attest.log.LogReader;
 import java.util.HashMap;
 import java.util.List;
@@ -32,17 +30,17 @@ final class ClientSettings {
     /** Kafka clients register an MBean under their ID, which must be unique in the process. */
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
 
-    private final AttestConfig config;
+    private final KafkaConfig config;
 
-    ClientSettings(AttestConfig config) {
+    ClientSettings(KafkaConfig config) {
         this.config = config;
     }
 
     /** Returns the admin settings for a request loop. */
     AbstractConfig createRequestConfig() {
-        int timeoutMs = Math.max(30_000, getRequestTimeoutMs(KafkaScope.ADMIN));
+        int timeoutMs = Math.max(30_000, getRequestTimeoutMs(config.getAdminSettings()));
         return new AdminClientConfig(
-                merge(KafkaScope.ADMIN, "request", Map.of("default.api.timeout.ms", timeoutMs), Map.of()));
+                merge(config.getAdminSettings(), "request", Map.of("default.api.timeout.ms", timeoutMs), Map.of()));
     }
 
     /** Input and standbys are fetched on a period rather than per record: the commit interval hides the delay. */
@@ -66,12 +64,12 @@ final class ClientSettings {
         (purpose == LogReader.Purpose.INPUT ? defaults : required)
                 .putAll(Map.of("fetch.max.wait.ms", intervalMs, "fetch.min.bytes", 64 << 10));
         return new ConsumerConfig(
-                merge(KafkaScope.CONSUMER, purpose.name().toLowerCase(Locale.ROOT), defaults, required));
+                merge(config.getConsumerSettings(), purpose.name().toLowerCase(Locale.ROOT), defaults, required));
     }
 
     AbstractConfig createAppenderConfig() {
         return new ProducerConfig(merge(
-                KafkaScope.PRODUCER,
+                config.getProducerSettings(),
                 "append",
                 Map.of(),
                 Map.of("key.serializer", ByteArraySerializer.class, "value.serializer", ByteArraySerializer.class)));
@@ -79,7 +77,7 @@ final class ClientSettings {
 
     Map<String, Object> createWriterSettings(String transactionalId) {
         return merge(
-                KafkaScope.PRODUCER,
+                config.getProducerSettings(),
                 "commit",
                 Map.of(
                         "batch.size",
@@ -103,20 +101,19 @@ final class ClientSettings {
     }
 
     int getTransactionTimeoutMs() {
-        return (Integer)
-                config.getOverrides(KafkaScope.PRODUCER).getOrDefault("transaction.timeout.ms", TRANSACTION_TIMEOUT_MS);
+        return (Integer) config.getProducerSettings().getOrDefault("transaction.timeout.ms", TRANSACTION_TIMEOUT_MS);
     }
 
     private int getMaxRequestBytes() {
-        return (Integer) config.getOverrides(KafkaScope.PRODUCER).getOrDefault("max.request.size", 8 << 20);
+        return (Integer) config.getProducerSettings().getOrDefault("max.request.size", 8 << 20);
     }
 
-    private int getRequestTimeoutMs(KafkaScope scope) {
-        return (Integer) config.getOverrides(scope).getOrDefault("request.timeout.ms", REQUEST_TIMEOUT_MS);
+    private static int getRequestTimeoutMs(Map<String, Object> overrides) {
+        return (Integer) overrides.getOrDefault("request.timeout.ms", REQUEST_TIMEOUT_MS);
     }
 
     private Map<String, Object> merge(
-            KafkaScope scope, String role, Map<String, Object> defaults, Map<String, Object> required) {
+            Map<String, Object> overrides, String role, Map<String, Object> defaults, Map<String, Object> required) {
         Map<String, Object> settings = new HashMap<>(Map.of(
                 "client.id", config.getApplicationId(),
                 "request.timeout.ms", REQUEST_TIMEOUT_MS,
@@ -129,7 +126,7 @@ final class ClientSettings {
                 "metric.reporters", List.of(),
                 "enable.metrics.push", false));
         settings.putAll(defaults);
-        settings.putAll(config.getOverrides(scope));
+        settings.putAll(overrides);
         settings.putAll(required);
         settings.put("client.id", settings.get("client.id") + "-" + role + "-" + CLIENT_COUNT.incrementAndGet());
         return settings;

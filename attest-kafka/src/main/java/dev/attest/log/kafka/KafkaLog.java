@@ -1,6 +1,5 @@
 package dev.attest.log.kafka;
 
-import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
@@ -51,7 +50,7 @@ public final class KafkaLog implements Log {
     private static final long CREATION_TIMEOUT_MS = 2_000;
     private static final long CLOSE_TIMEOUT_MS = 500;
 
-    private final AttestConfig config;
+    private final KafkaConfig config;
     private final Topics topics;
     private final ClientSettings settings;
     private final RequestLoop requests;
@@ -70,7 +69,7 @@ public final class KafkaLog implements Log {
     /** Set once a check finds a broker that can skip markers. */
     private volatile @Nullable MarkerGuard markerGuard;
 
-    private KafkaLog(AttestConfig config, Topics topics) {
+    private KafkaLog(KafkaConfig config, Topics topics) {
         this.config = config;
         this.topics = topics;
         settings = new ClientSettings(config);
@@ -95,7 +94,7 @@ public final class KafkaLog implements Log {
      *
      * @throws ConfigurationException if the cluster is unreachable or unsafe, or an input or output topic is missing
      */
-    public static KafkaLog open(AttestConfig config, Topics topics) {
+    public static KafkaLog open(KafkaConfig config, Topics topics) {
         KafkaLog log = new KafkaLog(config, topics);
         try {
             // Its connections are created on its own thread during the checks.
@@ -111,14 +110,14 @@ public final class KafkaLog implements Log {
     }
 
     /** Returns a log on which a tool may fence and commit. It creates nothing and refuses nothing. Blocks. */
-    public static KafkaLog connectForWriting(AttestConfig config, Topics topics) {
+    public static KafkaLog connectForWriting(KafkaConfig config, Topics topics) {
         KafkaLog log = new KafkaLog(config, topics);
         log.acceptCluster(log.inspector.describeCluster(topics.listAll()).join());
         return log;
     }
 
     /** Returns a log for tools, without checking or creating anything. */
-    public static KafkaLog connect(AttestConfig config, String applicationId) {
+    public static KafkaLog connect(KafkaConfig config, String applicationId) {
         return new KafkaLog(config, Topics.createInternal(applicationId));
     }
 

@@ -1,7 +1,5 @@
 package dev.attest.log.kafka;
 
-import dev.attest.config.AttestConfig;
-import dev.attest.config.KafkaScope;
 import dev.attest.log.Topics;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,14 +28,14 @@ final class InternalTopics {
     /** A time index needs 12 bytes for each 4 KiB of its segment. */
     private static final int SEGMENT_BYTES_PER_INDEX_BYTE = 256;
 
-    private final AttestConfig config;
+    private final KafkaConfig config;
     private final Topics topics;
     private final int taskCount;
     private final TopicState template;
     private final short replicationFactor;
 
     /** Takes replicas and durability from {@code template}, the first output topic. */
-    InternalTopics(AttestConfig config, Topics topics, int taskCount, TopicState template) {
+    InternalTopics(KafkaConfig config, Topics topics, int taskCount, TopicState template) {
         this.config = config;
         this.topics = topics;
         this.taskCount = taskCount;
@@ -47,7 +45,7 @@ final class InternalTopics {
     }
 
     /** Requires that {@code cluster} describes the input and output topics. */
-    static InternalTopics createForCluster(AttestConfig config, Topics topics, ClusterState cluster) {
+    static InternalTopics createForCluster(KafkaConfig config, Topics topics, ClusterState cluster) {
         Function<List<String>, List<TopicState>> selectUserTopics = names -> cluster.selectTopics(
                 names.stream().filter(name -> !topics.managed().contains(name)).toList());
         List<TopicState> inputs = selectUserTopics.apply(topics.inputs());
@@ -125,7 +123,7 @@ final class InternalTopics {
         if (template.getNumber("flush.messages") == 1) {
             settings.put("flush.messages", "1");
         }
-        config.getOverrides(KafkaScope.TOPIC).forEach((key, value) -> settings.put(key, value.toString()));
+        config.getTopicSettings().forEach((key, value) -> settings.put(key, value.toString()));
         return settings;
     }
 }
