@@ -1,5 +1,6 @@
 package dev.attest.bench;
 
+import dev.attest.bench.jobs.JobsCommand;
 import dev.attest.bench.peer.streams.StreamsRestore;
 import dev.attest.bench.peer.streams.StreamsSnapshot;
 import dev.attest.bench.recovery.RecoveryCommand;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ThroughputCommand.class,
             RecoveryCommand.class,
+            JobsCommand.class,
             StoreBenchmark.class,
             StreamsSnapshot.class,
             StreamsRestore.class

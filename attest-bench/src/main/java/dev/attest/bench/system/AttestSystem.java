@@ -1,5 +1,6 @@
 package dev.attest.bench.system;
 
+import dev.attest.bench.jobs.AttestJobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,6 +30,17 @@ public record AttestSystem(String name, Path launcher, List<String> properties) 
                 "--standby-replicas=" + spec.standbyCount(),
                 "--window=" + Job.WINDOW.toDays() + "d",
                 "--config=" + writeConfigFile(spec));
+    }
+
+    /** Uses the launcher's jars, but only the JVM options that the manual recommends to users of the library. */
+    @Override
+    public List<String> createJobsCommand(Path temporaryDirectory) {
+        List<String> command = PeerCommand.createJavaCommand(1, temporaryDirectory);
+        String classPath = PeerCommand.findJar("attest-bench") + ":" + launcher.resolveSibling("../lib/*");
+        command.addAll(
+                List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-cp", classPath, AttestJobs.class.getName()));
+        command.addAll(properties);
+        return command;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.attest.bench.system;
 
 import dev.attest.bench.peer.streams.LagFile;
+import dev.attest.bench.peer.streams.StreamsJobs;
 import dev.attest.bench.peer.streams.StreamsPayments;
 import dev.attest.harness.cluster.ClusterAdmin;
 import java.nio.file.Path;
@@ -51,6 +52,14 @@ public record StreamsSystem(String name, List<String> properties) implements Sys
         } else {
             command.add("transaction.timeout.ms=60000");
         }
+        command.addAll(properties);
+        return command;
+    }
+
+    @Override
+    public List<String> createJobsCommand(Path temporaryDirectory) {
+        List<String> command =
+                PeerCommand.createPeerCommand("attest-bench", StreamsJobs.class.getName(), 1, temporaryDirectory);
         command.addAll(properties);
         return command;
     }

@@ -12,6 +12,11 @@ public interface SystemUnderTest {
     /** Returns the command that runs one worker in the foreground. */
     List<String> createCommand(WorkerSpec spec);
 
+    /** Returns the command of a worker for {@code attest bench jobs}, which takes further {@code name=value} arguments. */
+    default List<String> createJobsCommand(Path temporaryDirectory) {
+        throw new IllegalArgumentException("system " + name() + " implements only the payments job");
+    }
+
     /** Returns the topics from which a lost disk is rebuilt. */
     List<String> listChangelogTopics(Job job);
 

@@ -41,7 +41,7 @@ public record Cores(List<Integer> numbers) {
                 .toList();
     }
 
-    void confineProcess(ProcessHandle process) {
+    public void confineProcess(ProcessHandle process) {
         Host.runCommand("taskset", "-apc", toString(), Long.toString(process.pid()));
     }
 

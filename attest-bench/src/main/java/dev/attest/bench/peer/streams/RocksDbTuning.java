@@ -11,7 +11,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 
 /** RocksDB options for point lookups that usually miss. */
-public final class RocksDbTuning implements RocksDBConfigSetter {
+public class RocksDbTuning implements RocksDBConfigSetter {
     static {
         RocksDB.loadLibrary();
     }

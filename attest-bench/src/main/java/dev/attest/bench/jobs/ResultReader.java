@@ -1,0 +1,46 @@
+package dev.attest.bench.jobs;
+
+import dev.attest.bench.testbed.Topic;
+import dev.attest.harness.cluster.ChildProcess;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** Reads a job's committed results, and compares them with the model's. */
+final class ResultReader implements AutoCloseable {
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
+
+    private final KafkaConsumer<String, String> consumer;
+    private final ResultDigest results = new ResultDigest();
+
+    ResultReader(Topic topic) {
+        Map<String, Object> properties = Map.ofEntries(
+                Map.entry("bootstrap.servers", topic.cluster().getBootstrapServers()),
+                Map.entry("isolation.level", "read_committed"),
+                Map.entry("auto.offset.reset", "earliest"),
+                Map.entry("max.poll.records", 50_000),
+                Map.entry("receive.buffer.bytes", -1));
+        consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+        consumer.assign(topic.listEndOffsets().keySet());
+    }
+
+    /** Waits for as many results as {@code expected} has, and throws if they differ. */
+    void verifyResults(ResultDigest expected, ChildProcess worker) {
+        long progressNanos = System.nanoTime();
+        while (results.getCount() < expected.getCount()
+                && System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()) {
+            worker.requireAlive();
+            ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(100));
+            records.forEach(record -> results.addResult(record.key(), record.value()));
+            progressNanos = records.isEmpty() ? progressNanos : System.nanoTime();
+        }
+        results.requireEqual(expected);
+    }
+
+    @Override
+    public void close() {
+        consumer.close();
+    }
+}
