@@ -6,6 +6,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.runtime.Stall;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.TransferProgress;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.io.TaggedFields.Tag;
 import dev.attest.task.CopyReport;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ public record Heartbeat(
 
     /** {@link Details#intervalMs}. */
     private static final Tag INTERVAL = Tag.createOptional(4);
+
+    /** For each copy that receives files: its partition and the components of its {@link TransferProgress}. */
+    private static final Tag TRANSFERS = Tag.createOptional(5);
 
     /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
     private static final int MAX_REASONS_LENGTH = 250_000;
@@ -132,6 +137,12 @@ public record Heartbeat(
                     UNCHECKED_PARTITIONING,
                     field -> field.writeList(unchecked, copy -> field.writeLong(copy.partition())));
         }
+        List<CopyReport> receiving = details.copies().stream()
+                .filter(copy -> copy.transfer() != null)
+                .toList();
+        if (!receiving.isEmpty()) {
+            writer.writeTagged(TRANSFERS, field -> field.writeList(receiving, copy -> writeTransfer(field, copy)));
+        }
         if (details.intervalMs() > 0) {
             writer.writeTagged(INTERVAL, field -> field.writeLong(details.intervalMs()));
         }
@@ -151,6 +162,14 @@ public record Heartbeat(
                 .writeString(truncateText(stall.detail(), maxDetailLength))
                 .writeLong(stall.durationMs())
                 .writeLong(stall.isMovable() ? 1 : 0);
+    }
+
+    private static void writeTransfer(WireWriter writer, CopyReport copy) {
+        TransferProgress transfer = Objects.requireNonNull(copy.transfer());
+        writer.writeLong(copy.partition())
+                .writeLong(transfer.totalBytes())
+                .writeLong(transfer.receivedBytes())
+                .writeLong(transfer.verifiedBytes());
     }
 
     private static String truncateText(String text, int maxLength) {
@@ -186,21 +205,21 @@ public record Heartbeat(
         State state = reader.readEnum(State.class);
         long stalledMs = reader.readLong();
         List<Details> details = reader.readList(() -> readDetails(reader));
-        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL);
+        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS);
         return new Heartbeat(
                 worker, uptimeMs, state, stalledMs, details.isEmpty() ? null : addTaggedFields(reader, details.get(0)));
     }
 
     private static Details addTaggedFields(WireReader reader, Details details) {
-        Map<Integer, Stall> stalls = new HashMap<>();
-        reader.readTagged(STALLS, field -> field.readList(() -> Map.entry(field.readCount(), readStall(field))))
-                .orElse(List.of())
-                .forEach(entry -> stalls.put(entry.getKey(), entry.getValue()));
+        Map<Integer, Stall> stalls = readByPartition(reader, STALLS, Heartbeat::readStall);
+        Map<Integer, TransferProgress> transfers = readByPartition(
+                reader, TRANSFERS, field -> new TransferProgress(field.readLong(), field.readLong(), field.readLong()));
         Set<Integer> unchecked =
                 Set.copyOf(reader.readTagged(UNCHECKED_PARTITIONING, field -> field.readList(field::readCount))
                         .orElse(List.of()));
         List<CopyReport> copies = details.copies().stream()
                 .map(copy -> copy.withStall(stalls.get(copy.partition()))
+                        .withTransfer(transfers.get(copy.partition()))
                         .withPartitioningUnchecked(unchecked.contains(copy.partition())))
                 .toList();
         Reachability reachability = reader.readTagged(
@@ -214,6 +233,15 @@ public record Heartbeat(
                 copies,
                 reachability,
                 reader.readTagged(INTERVAL, WireReader::readCount).orElse(0));
+    }
+
+    private static <T> Map<Integer, T> readByPartition(
+            WireReader reader, Tag tag, Function<WireReader, T> valueReader) {
+        Map<Integer, T> values = new HashMap<>();
+        reader.readTagged(tag, field -> field.readList(() -> Map.entry(field.readCount(), valueReader.apply(field))))
+                .orElse(List.of())
+                .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
+        return values;
     }
 
     private static Stall readStall(WireReader reader) {

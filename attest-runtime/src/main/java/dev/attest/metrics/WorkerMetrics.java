@@ -3,6 +3,7 @@ package dev.attest.metrics;
 import dev.attest.commit.CommitPhase;
 import dev.attest.program.FailurePolicy;
 import dev.attest.runtime.Stall;
+import dev.attest.store.TransferProgress;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -95,6 +96,10 @@ public final class WorkerMetrics implements WorkerListener {
         Gauge.builder("attest.disk", () -> sumCopies(CopyReport::diskBytes))
                 .baseUnit("bytes")
                 .register(registry);
+        Gauge.builder("attest.transfers", () -> sumTransfers(transfer -> 1)).register(registry);
+        registerTransferGauge("attest.transfer.size", TransferProgress::totalBytes);
+        registerTransferGauge("attest.transfer.received", TransferProgress::receivedBytes);
+        registerTransferGauge("attest.transfer.verified", TransferProgress::verifiedBytes);
         for (Stall.Cause cause : Stall.Cause.values()) {
             Gauge.builder(
                             "attest.tasks.stalled",
@@ -112,6 +117,14 @@ public final class WorkerMetrics implements WorkerListener {
                                 / 1000.0)
                 .baseUnit("seconds")
                 .register(registry);
+    }
+
+    private void registerTransferGauge(String name, ToLongFunction<TransferProgress> field) {
+        Gauge.builder(name, () -> sumTransfers(field)).baseUnit("bytes").register(registry);
+    }
+
+    private long sumTransfers(ToLongFunction<TransferProgress> field) {
+        return sumCopies(copy -> copy.transfer() == null ? 0 : field.applyAsLong(copy.transfer()));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.runtime.Stall;
-import java.util.Objects;
+import dev.attest.store.TransferProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param processedCount the input records that this copy has processed since the worker started
  * @param stall why the task does not advance on this worker, which owns it; null if it advances or has no input
  * @param isPartitioningUnchecked whether the task is running and would not detect a misrouted record
+ * @param transfer the progress of receiving another worker's files, or null
  */
 public record CopyReport(
         int partition,
@@ -27,7 +28,8 @@ public record CopyReport(
         long processedCount,
         long diskBytes,
         @Nullable Stall stall,
-        boolean isPartitioningUnchecked) {
+        boolean isPartitioningUnchecked,
+        @Nullable TransferProgress transfer) {
     /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
     public static final long MAX_CAUGHT_UP_LAG = 200;
 
@@ -53,7 +55,8 @@ public record CopyReport(
                 processedCount,
                 diskBytes,
                 null,
-                false);
+                false,
+                null);
     }
 
     public CopyReport withStall(@Nullable Stall newStall) {
@@ -68,7 +71,8 @@ public record CopyReport(
                 processedCount,
                 diskBytes,
                 newStall,
-                isPartitioningUnchecked);
+                isPartitioningUnchecked,
+                transfer);
     }
 
     public CopyReport withInputLag(long newLag) {
@@ -83,7 +87,8 @@ public record CopyReport(
                 processedCount,
                 diskBytes,
                 stall,
-                isPartitioningUnchecked);
+                isPartitioningUnchecked,
+                transfer);
     }
 
     public CopyReport withPartitioningUnchecked(boolean isUnchecked) {
@@ -98,17 +103,34 @@ public record CopyReport(
                 processedCount,
                 diskBytes,
                 stall,
-                isUnchecked);
+                isUnchecked,
+                transfer);
+    }
+
+    public CopyReport withTransfer(@Nullable TransferProgress progress) {
+        return new CopyReport(
+                partition,
+                phase,
+                changelogOffset,
+                changelogLag,
+                inputLag,
+                verdict,
+                isBlocked,
+                processedCount,
+                diskBytes,
+                stall,
+                isPartitioningUnchecked,
+                progress);
     }
 
     public boolean isCaughtUpStandby() {
         return phase == PhaseName.STANDBY && changelogLag <= MAX_CAUGHT_UP_LAG;
     }
 
-    /** Returns whether the copy has read changelog, or its transfer has advanced, which its verdict's reason shows. */
+    /** Returns whether the copy has read changelog, or its transfer has advanced. */
     public boolean hasAdvancedSince(CopyReport previous) {
         return changelogOffset > previous.changelogOffset
-                || (isRebuilding() && previous.isRebuilding() && !Objects.equals(verdict, previous.verdict));
+                || (transfer != null && previous.transfer != null && !transfer.equals(previous.transfer));
     }
 
     public boolean isRebuilding() {

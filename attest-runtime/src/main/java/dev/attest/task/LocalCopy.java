@@ -11,6 +11,7 @@ import dev.attest.store.Evidence;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
+import dev.attest.store.TransferProgress;
 import dev.attest.store.UnsupportedFormatException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class LocalCopy implements Replica {
     private @Nullable TaskStore store;
     private @Nullable String damage;
     private @Nullable String rebuildReason;
-    private @Nullable String transferProgress;
+    private @Nullable TransferProgress transferProgress;
     private CopyRole role = CopyRole.UNPLACED;
     private boolean isForeign;
     private long closedOffset;
@@ -123,14 +124,13 @@ final class LocalCopy implements Replica {
         return rebuildReason;
     }
 
-    void setTransferProgress(@Nullable String progress) {
+    void setTransferProgress(@Nullable TransferProgress progress) {
         transferProgress = progress;
     }
 
-    /** Returns the reason of the rebuild with the progress of its transfer, or null without a rebuild. */
     @Nullable
-    String describeRebuild() {
-        return transferProgress == null ? rebuildReason : transferProgress + "; " + rebuildReason;
+    TransferProgress getTransferProgress() {
+        return transferProgress;
     }
 
     /** Deletes damaged files or an unfinished rebuild. The caller has found that the log can rebuild them. */

@@ -121,7 +121,7 @@ public final class TaskReporter {
                         : null;
         if (follower != null) {
             changelogLag = follower.getLag();
-            String rebuildReason = copy.describeRebuild();
+            String rebuildReason = copy.getRebuildReason();
             shownVerdict = rebuildReason == null ? verdict : new Verdict(Verdict.Kind.REBUILD, rebuildReason);
             offset = follower.isAnchored() ? Math.max(offset, follower.getPosition()) : offset;
         }
@@ -145,6 +145,7 @@ public final class TaskReporter {
                         isBlocked,
                         processedCount,
                         copy.getDiskBytes())
+                .withTransfer(copy.getTransferProgress())
                 .withPartitioningUnchecked(phase instanceof Phase.Running running
                         && !running.task().getExecution().checksPartitioning());
     }

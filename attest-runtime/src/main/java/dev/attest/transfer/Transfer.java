@@ -9,6 +9,7 @@ import dev.attest.runtime.Scheduling;
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.TransferProgress;
 import dev.attest.store.io.ByteReader;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -90,10 +91,11 @@ public final class Transfer implements AutoCloseable {
         return step.compareTo(Step.READ_ANCHOR) < 0;
     }
 
-    /** Returns a text that changes whenever bytes are written or verified. */
-    public String describeProgress() {
-        return "received " + receiver.getWrittenBytes() + " of " + receiver.getByteCount() + " bytes from the owner"
-                + (step == Step.VERIFY ? "; the verification has read " + receiver.getVerifiedBytes() : "");
+    public TransferProgress describeProgress() {
+        return new TransferProgress(
+                receiver.getByteCount(),
+                receiver.getWrittenBytes(),
+                Math.min(receiver.getByteCount(), receiver.getVerifiedBytes() / 3));
     }
 
     private Step advanceStep() {

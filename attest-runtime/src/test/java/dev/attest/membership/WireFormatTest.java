@@ -8,6 +8,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.runtime.Stall;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.TransferProgress;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
@@ -93,6 +94,13 @@ class WireFormatTest {
                                 copy.withStall(new Stall(Stall.Cause.HALTED, "\u20ac".repeat(300), Long.MAX_VALUE))))
                         .encode(FeatureLevel.LATEST))
                 .hasSizeLessThan(1_000_000);
+    }
+
+    @Test
+    void heartbeatCarriesTheProgressOfATransfer() {
+        Heartbeat heartbeat = createHeartbeat(List.of(COPY.withTransfer(new TransferProgress(30, 20, 10))));
+
+        assertThat(Heartbeat.decode(heartbeat.encode(FeatureLevel.LEVEL_2))).isEqualTo(heartbeat);
     }
 
     @Test

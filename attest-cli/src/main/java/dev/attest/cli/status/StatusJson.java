@@ -3,10 +3,12 @@ package dev.attest.cli.status;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.attest.runtime.Stall;
+import dev.attest.store.TransferProgress;
 import dev.attest.task.Verdict;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a status as JSON. An unknown number is null. */
 final class StatusJson {
@@ -85,9 +87,22 @@ final class StatusJson {
             json.writeStringField("worker", standby.worker());
             json.writeStringField("phase", standby.phase());
             writeCount(json, "changelog_lag", standby.changelogLag());
+            writeTransfer(json, standby.transfer());
             json.writeEndObject();
         }
         json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    private static void writeTransfer(JsonGenerator json, @Nullable TransferProgress transfer) throws IOException {
+        if (transfer == null) {
+            json.writeNullField("transfer");
+            return;
+        }
+        json.writeObjectFieldStart("transfer");
+        json.writeNumberField("total_bytes", transfer.totalBytes());
+        json.writeNumberField("received_bytes", transfer.receivedBytes());
+        json.writeNumberField("verified_bytes", transfer.verifiedBytes());
         json.writeEndObject();
     }
 

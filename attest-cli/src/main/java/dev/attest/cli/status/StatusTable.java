@@ -114,6 +114,9 @@ final class StatusTable {
         if (standby.isCaughtUp()) {
             return standby.worker();
         }
+        if (standby.transfer() != null) {
+            return standby.worker() + " (transfer " + standby.transfer().getPercent() + "%)";
+        }
         return standby.worker() + " (" + standby.phase()
                 + (standby.changelogLag() > 0 ? ", lag " + standby.changelogLag() : "") + ")";
     }

@@ -2,6 +2,7 @@ package dev.attest.cli.status;
 
 import dev.attest.placement.ClusterStatus;
 import dev.attest.runtime.Stall;
+import dev.attest.store.TransferProgress;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param phase the owner's phase; or UNASSIGNED, ASSIGNED (not opened yet), WORKER_DOWN or HALTED
  * @param inputLag -1 if unknown
  * @param stall why the task does not advance, or null. Its duration is -1 if unknown
- * @param restoredPercent the share of the changelog that an owner which is not running yet has read, or -1
+ * @param restoredPercent the share of its changelog or transfer that an owner which is not running yet has read, or -1
  */
 public record TaskRow(
         int partition,
@@ -29,7 +30,12 @@ public record TaskRow(
         boolean isPartitioningUnchecked,
         List<Standby> standbys) {
     /** A copy that follows the changelog. {@code changelogLag} is -1 if unknown. */
-    public record Standby(String worker, String phase, long changelogLag, boolean isCaughtUp) {}
+    public record Standby(
+            String worker,
+            String phase,
+            long changelogLag,
+            boolean isCaughtUp,
+            @Nullable TransferProgress transfer) {}
 
     /** {@code changelogStart} gives the log start offset of the task's changelog, and is called only if needed. */
     static TaskRow createRow(ClusterStatus.Task task, LongSupplier changelogStart, long measuredLag) {
@@ -66,7 +72,8 @@ public record TaskRow(
                                 copy.report() == null ? -1 : copy.report().changelogLag(),
                                 copy.worker() != null
                                         && copy.report() != null
-                                        && copy.report().isCaughtUpStandby()))
+                                        && copy.report().isCaughtUpStandby(),
+                                copy.report() == null ? null : copy.report().transfer()))
                         .toList());
     }
 
@@ -109,6 +116,9 @@ public record TaskRow(
     }
 
     private static int computeRestoredPercent(CopyReport report, LongSupplier changelogStart) {
+        if (report.transfer() != null) {
+            return report.transfer().getPercent();
+        }
         boolean isRestoring = report.phase() == PhaseName.ACQUIRING || report.phase() == PhaseName.RESTORING;
         if (!isRestoring || report.changelogLag() <= 0) {
             return -1;

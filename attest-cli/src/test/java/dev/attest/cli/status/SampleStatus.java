@@ -84,7 +84,8 @@ final class SampleStatus {
                         0,
                         1000,
                         findStall(partition),
-                        partition == 40));
+                        partition == 40,
+                        null));
     }
 
     private static Stall findStall(int partition) {

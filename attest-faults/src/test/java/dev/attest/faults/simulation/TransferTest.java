@@ -97,8 +97,7 @@ class TransferTest extends LoadedFleetTestBase {
                 assertThat(IntStream.range(0, TASK_COUNT)
                                 .boxed()
                                 .flatMap(partition -> fleet.listCopies(partition).stream()))
-                        .anyMatch(copy ->
-                                copy.isRebuilding() && copy.verdict().reason().contains("bytes from the owner"));
+                        .anyMatch(copy -> copy.isRebuilding() && copy.transfer() != null);
             }
         }
         assertThat(leaving.isAlive()).isFalse();
