@@ -11,11 +11,10 @@ import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartitionInfo;
 
-/** Kills and restores the brokers of {@code cluster}. */
+/** Observes and repairs a failure of the brokers of {@code cluster}. */
 record BrokerFailure(LocalCluster cluster) {
-    /** Returns once every partition of {@code topic} has another leader. */
-    void killBroker(int brokerId, String topic) {
-        cluster.getBrokers().get(brokerId).kill();
+    /** Waits until every partition of {@code topic} has a leader other than {@code brokerId}. */
+    void waitForNewLeaders(int brokerId, String topic) {
         ClusterAdmin.waitUntil(
                 "new leaders",
                 () -> matchPartitions(

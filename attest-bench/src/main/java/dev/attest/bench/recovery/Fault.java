@@ -8,12 +8,15 @@ import java.util.Locale;
 enum Fault {
     KILL(Layout.STANDBY),
     PAUSE(Layout.STANDBY),
+    BRIEF_PAUSE(Layout.STANDBY),
     CUT_OFF(Layout.STANDBY),
+    CUT_OFF_ONE_BROKER(Layout.STANDBY),
     KILL_COORDINATOR(Layout.STANDBY),
     DESTROY(Layout.STANDBY),
     ROLLING_RESTART(Layout.STANDBY),
     SCALE(Layout.STANDBY),
     KILL_BROKER(Layout.STANDBY),
+    STOP_BROKER(Layout.STANDBY),
     SOAK(Layout.STANDBY),
     RESTART(Layout.SINGLE),
     RESTART_UNCACHED(Layout.SINGLE),
@@ -32,6 +35,14 @@ enum Fault {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
                         "--faults has '" + name + "'; expected any of " + Arrays.toString(values())));
+    }
+
+    boolean needsProxy() {
+        return this == CUT_OFF || this == CUT_OFF_ONE_BROKER;
+    }
+
+    boolean needsSeveralBrokers() {
+        return this == KILL_BROKER || this == STOP_BROKER || this == CUT_OFF_ONE_BROKER;
     }
 
     boolean isApplicableTo(SystemUnderTest system) {

@@ -6,14 +6,17 @@ import dev.attest.bench.testbed.Host;
 import dev.attest.bench.testbed.Testbed;
 import dev.attest.harness.check.WaitRecorder;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
 
@@ -27,6 +30,9 @@ final class FaultInjector {
     /** A move can show in the assignment this long after it began. */
     private static final long ASSIGNMENT_AGE_MS = 2_500;
 
+    /** Just above attest's failure timeout, so that the worker resumes during its failover. */
+    private static final Duration BRIEF_PAUSE = Duration.ofMillis(400);
+
     private static final int WORKER_COUNT = Layout.STANDBY.workerCount;
 
     private final LoadedJob job;
@@ -36,6 +42,7 @@ final class FaultInjector {
     private final RecoveryOptions options;
     private final ObjDoubleConsumer<String> results;
     private Assignment assignment;
+    private long faultMs;
     private long startMs;
 
     /** {@code results} receives the name and value of each measure. */
@@ -57,17 +64,20 @@ final class FaultInjector {
     /** Returns the assignment once the job has settled again. {@code round} varies the victim. */
     Assignment injectFault(Fault fault, int round) {
         startMs = System.currentTimeMillis();
-        long faultMs = startMs;
+        faultMs = startMs;
         switch (fault) {
             case KILL -> killWorker(chooseWorker(round, false));
             case PAUSE -> pauseWorker(chooseWorker(round, false));
-            case CUT_OFF -> cutOffWorker(chooseWorker(round, false));
+            case BRIEF_PAUSE -> pauseBriefly(chooseWorker(round, false));
+            case CUT_OFF -> cutOffWorker(chooseWorker(round, false), brokerId -> true);
+            case CUT_OFF_ONE_BROKER -> cutOffInputLeader(chooseWorker(round, false));
             case KILL_COORDINATOR -> killWorker(chooseWorker(round, true));
             case DESTROY -> destroyWorker(chooseWorker(round, false));
             case ROLLING_RESTART -> restartGracefully(round % WORKER_COUNT);
             case SCALE -> scaleOutAndIn();
-            case KILL_BROKER -> killBroker(round % cluster.getBrokers().size());
-            case SOAK -> soak(Duration.ofSeconds(options.soakSeconds));
+            case KILL_BROKER -> restartBroker(round, ChildProcess::kill);
+            case STOP_BROKER -> restartBroker(round, ChildProcess::stop);
+            case SOAK -> new Soak(job, cluster, options, results).run();
             case RESTART, RESTART_4X -> restartAfterKill(directory -> {});
             case RESTART_UNCACHED -> restartAfterKill(Host::evictFromPageCache);
             case DISK_LOST -> loseDisk();
@@ -78,9 +88,9 @@ final class FaultInjector {
         return assignment;
     }
 
-    /** Chooses among the workers that run a task. */
+    /** Chooses among the workers that run a task, and waits until that process has the minimum age. */
     private int chooseWorker(int round, boolean isCoordinator) {
-        return IntStream.range(round, round + WORKER_COUNT)
+        int victimIndex = IntStream.range(round, round + WORKER_COUNT)
                 .map(index -> index % WORKER_COUNT)
                 .filter(index -> assignment.owners().containsValue(Deployment.getWorkerName(index)))
                 .filter(index -> assignment
@@ -89,6 +99,18 @@ final class FaultInjector {
                         .orElse(true))
                 .findFirst()
                 .orElseThrow();
+        Instant processStart = deployment
+                .getWorker(victimIndex)
+                .getHandle()
+                .info()
+                .startInstant()
+                .orElseThrow();
+        while (Instant.now().isBefore(processStart.plusSeconds(options.minVictimAgeSeconds))) {
+            Host.sleep(Duration.ofSeconds(1));
+        }
+        startMs = System.currentTimeMillis();
+        faultMs = startMs;
+        return victimIndex;
     }
 
     private void killWorker(int index) {
@@ -107,8 +129,38 @@ final class FaultInjector {
         restartFencedWorker(worker);
     }
 
-    private void cutOffWorker(int index) {
-        testbed.getWorkerNetwork().runWhileCutOff(Deployment.getWorkerName(index), this::reportFailover);
+    private void pauseBriefly(int index) {
+        ChildProcess worker = deployment.getWorker(index);
+        worker.pause();
+        Host.sleep(BRIEF_PAUSE);
+        worker.resume();
+        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        reportFailover();
+        restartFencedWorker(worker);
+    }
+
+    /** Cuts the worker off from the broker that leads the input of its first task. */
+    private void cutOffInputLeader(int index) {
+        int partition = assignment.owners().entrySet().stream()
+                .filter(owner -> owner.getValue().equals(Deployment.getWorkerName(index)))
+                .mapToInt(Map.Entry::getKey)
+                .min()
+                .orElseThrow();
+        String topic = deployment.getJob().inputTopic();
+        int leaderId = ClusterAdmin.getResult(
+                        cluster.getAdmin().describeTopics(List.of(topic)).allTopicNames())
+                .values()
+                .iterator()
+                .next()
+                .partitions()
+                .get(partition)
+                .leader()
+                .id();
+        cutOffWorker(index, brokerId -> brokerId == leaderId);
+    }
+
+    private void cutOffWorker(int index, IntPredicate brokerIds) {
+        testbed.getWorkerNetwork().runWhileCutOff(Deployment.getWorkerName(index), brokerIds, this::reportFailover);
         restartFencedWorker(deployment.getWorker(index));
     }
 
@@ -196,59 +248,30 @@ final class FaultInjector {
         assignment = after;
     }
 
-    private void killBroker(int brokerId) {
+    private void restartBroker(int round, Consumer<ChildProcess> terminate) {
+        int brokerId = round % cluster.getBrokers().size();
         BrokerFailure brokers = new BrokerFailure(cluster);
-        brokers.killBroker(brokerId, deployment.getOutput().name());
-        double electionSeconds = (System.currentTimeMillis() - startMs) / 1e3;
-        Assignment after = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
-        results.accept("leader election, s", electionSeconds);
-        results.accept("stall, s", getStallSeconds());
-        results.accept("stall beyond the election, s", getStallSeconds() - electionSeconds);
-        results.accept("tasks moved", countMoves(after));
-        brokers.restoreBrokers();
-        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
-    }
-
-    /** A busy loop competes for each worker's cores, so that they are never idle. */
-    private void soak(Duration duration) {
-        List<ChildProcess> loops = IntStream.range(0, WORKER_COUNT)
-                .mapToObj(index -> cluster.startProcess(
-                        "busy-loop",
-                        job.getCores(index).confineCommand(List.of("sh", "-c", "while :; do :; done")),
-                        Map.of()))
-                .toList();
-        double startCpuSeconds = sumCpuSeconds();
-        double moveCount = 0;
-        for (int second = 1; System.currentTimeMillis() < startMs + duration.toMillis(); second++) {
-            Host.sleep(Duration.ofSeconds(1));
-            Assignment after = job.readAssignment();
-            double count = countMoves(after);
-            if (count > 0) {
-                System.err.println("after " + second + " s of the soak: " + after);
-            }
-            moveCount += count;
-            assignment = after;
-            if (second % 60 == 0) {
-                job.deleteCheckedRecords();
-            }
+        int startMoveCount = job.getMoveCount();
+        try (PlainClients plain = new PlainClients(cluster)) {
+            startMs = System.currentTimeMillis();
+            terminate.accept(cluster.getBrokers().get(brokerId));
+            brokers.waitForNewLeaders(brokerId, deployment.getOutput().name());
+            reportBrokerStall("", plain);
+            brokers.restoreBrokers();
+            reportBrokerStall("return: ", plain);
         }
-        double seconds = (System.currentTimeMillis() - startMs) / 1e3;
-        results.accept("length, s", seconds);
-        results.accept(
-                "cores used per worker, without the busy loop",
-                (sumCpuSeconds() - startCpuSeconds) / seconds / WORKER_COUNT);
-        loops.forEach(ChildProcess::kill);
-        job.waitUntilCaughtUp();
-        results.accept("tasks moved", moveCount);
-        results.accept("stall, s", getStallSeconds());
-        results.accept(
-                "p99, ms", (double) job.waits.summarize(startMs, Long.MAX_VALUE).p99Ms());
+        results.accept("tasks moved", job.getMoveCount() - startMoveCount);
     }
 
-    private double sumCpuSeconds() {
-        return IntStream.range(0, WORKER_COUNT)
-                .mapToDouble(index -> Host.getCpuSeconds(deployment.getWorker(index)))
-                .sum();
+    /** Reports the stalls once the job has settled, and sets {@link #startMs} to that time. */
+    private void reportBrokerStall(String prefix, PlainClients plain) {
+        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        double plainSeconds = plain.takeMaxWaitMs() / 1e3;
+        double stallSeconds = getStallSeconds();
+        results.accept(prefix + "stall, s", stallSeconds);
+        results.accept(prefix + "stall of a plain producer, s", plainSeconds);
+        results.accept(prefix + "stall beyond the plain producer's, s", stallSeconds - plainSeconds);
+        startMs = System.currentTimeMillis();
     }
 
     /** Returns the stall, without the time that {@code damage} took. */
@@ -276,12 +299,6 @@ final class FaultInjector {
 
     private double getStallSeconds() {
         return job.waits.summarize(startMs - LOOKBACK_MS, Long.MAX_VALUE).maxMs() / 1e3;
-    }
-
-    private double countMoves(Assignment after) {
-        return (double) assignment.owners().keySet().stream()
-                .filter(partition -> hasMoved(partition, after))
-                .count();
     }
 
     private boolean hasMoved(int partition, Assignment after) {

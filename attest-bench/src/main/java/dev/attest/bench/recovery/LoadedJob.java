@@ -10,7 +10,9 @@ import dev.attest.bench.testbed.ResultCheck;
 import dev.attest.harness.check.WaitRecorder;
 import dev.attest.harness.load.LoadGenerator;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,10 @@ final class LoadedJob implements AutoCloseable {
     private final RecoveryOptions options;
     private final ResultCheck check;
     private final AssignmentReader assignments;
+    private final Map<Integer, String> lastOwners = new HashMap<>();
     private @Nullable LoadGenerator load;
     private int settleTimeoutCount;
+    private int moveCount;
 
     /** Starts the workers, and returns once they have processed all earlier input. */
     LoadedJob(
@@ -84,7 +88,17 @@ final class LoadedJob implements AutoCloseable {
     }
 
     Assignment readAssignment() {
-        return assignments.readAssignment();
+        Assignment assignment = assignments.readAssignment();
+        assignment.owners().forEach((partition, owner) -> {
+            String previous = lastOwners.put(partition, owner);
+            moveCount += previous == null || previous.equals(owner) ? 0 : 1;
+        });
+        return assignment;
+    }
+
+    /** Returns how often {@link #readAssignment} has seen a task run on another worker than before. */
+    int getMoveCount() {
+        return moveCount;
     }
 
     /** Returns how often the job has not settled in time, so that the benchmark went on without that. */

@@ -40,7 +40,7 @@ public final class RecoveryCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "kill,restart",
             description =
-                    "kill, pause, cut-off, kill-coordinator, destroy, rolling-restart, scale, kill-broker, soak, restart, restart-uncached, restart-4x, disk-lost. With cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
+                    "kill, pause, brief-pause, cut-off, cut-off-one-broker, kill-coordinator, destroy, rolling-restart, scale, kill-broker, stop-broker, soak, restart, restart-uncached, restart-4x, disk-lost. With a cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
     private List<String> faultNames = List.of();
 
     @Option(
@@ -79,9 +79,9 @@ public final class RecoveryCommand implements Callable<Integer> {
         List<SystemUnderTest> systems = testbedOptions.systems.createSystems();
         report = new Report(testbedOptions.tableFile);
         List<Fault> faults = faultNames.stream().map(Fault::parse).toList();
-        if (brokerCount != 3 && (brokerCount != 1 || faults.contains(Fault.KILL_BROKER))) {
-            throw new IllegalArgumentException(
-                    "--brokers is " + brokerCount + "; expected 3, or 1 without kill-broker");
+        if (brokerCount != 3 && (brokerCount != 1 || faults.stream().anyMatch(Fault::needsSeveralBrokers))) {
+            throw new IllegalArgumentException("--brokers is " + brokerCount
+                    + "; expected 3, or 1 without kill-broker, stop-broker and cut-off-one-broker");
         }
         int workerCount = faults.stream()
                 .mapToInt(fault -> fault.layout.workerCount + (fault == Fault.SCALE ? 1 : 0))
@@ -91,6 +91,10 @@ public final class RecoveryCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--time-limit-seconds is " + options.timeLimitSeconds + "; expected 1 or more");
         }
+        if (options.throttlePercent < 0 || options.throttlePercent > 99) {
+            throw new IllegalArgumentException(
+                    "--throttle-percent is " + options.throttlePercent + "; expected 0 to 99");
+        }
         int seriesCount = rates.size()
                 * (int) systems.stream()
                         .flatMap(system -> faults.stream().filter(fault -> fault.isApplicableTo(system)))
@@ -98,7 +102,11 @@ public final class RecoveryCommand implements Callable<Integer> {
         TimeBudget budget =
                 new TimeBudget(InstantSource.system(), Duration.ofSeconds(options.timeLimitSeconds), seriesCount);
         try (Testbed testbed = new Testbed(
-                testbedOptions, brokerCount, workerCount * options.coresPerWorker, faults.contains(Fault.CUT_OFF))) {
+                testbedOptions,
+                brokerCount,
+                workerCount * options.coresPerWorker,
+                faults.stream().anyMatch(Fault::needsProxy),
+                options.replicationDelayMs)) {
             // In a reused directory, the first broker to start leads all partitions.
             new BrokerFailure(testbed.getCluster()).restoreBrokers();
             for (Layout layout : Layout.values()) {
@@ -166,6 +174,11 @@ public final class RecoveryCommand implements Callable<Integer> {
         try {
             for (int rate : rates) {
                 warmUp(job, layout, rate);
+                report.addValue(
+                        layout + " at " + rate + "/s",
+                        job.deployment.getSystem().name(),
+                        "one replicated append, ms",
+                        PlainClients.measureAppendMs(testbed.getCluster()));
                 for (Fault fault : faults) {
                     hasFailedInjection |=
                             !new FaultSeries(job, testbed, options, report, fault, rate).runInjections(outputDirectory);

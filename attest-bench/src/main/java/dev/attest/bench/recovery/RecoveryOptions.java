@@ -33,6 +33,25 @@ final class RecoveryOptions {
     int soakSeconds;
 
     @Option(
+            names = "--throttle-percent",
+            paramLabel = "N",
+            description = "The soak stops each worker for N of every 100 ms, as a CPU quota does (default: 0).")
+    int throttlePercent;
+
+    @Option(
+            names = "--min-victim-age-seconds",
+            paramLabel = "N",
+            description =
+                    "A worker fails only once its process has this age. attest's failure timeout is longer in the first minute (default: 0).")
+    int minVictimAgeSeconds;
+
+    @Option(
+            names = "--replication-delay-ms",
+            paramLabel = "N",
+            description = "Delays each fetch between brokers, as on busy or distant ones (default: 0).")
+    int replicationDelayMs;
+
+    @Option(
             names = "--time-limit-seconds",
             paramLabel = "N",
             description =

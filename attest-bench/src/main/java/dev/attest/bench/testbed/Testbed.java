@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +33,17 @@ public final class Testbed implements AutoCloseable {
     private final Cores workerCores;
     private final Cores otherCores;
     private final LocalCluster cluster;
-    private final @Nullable WorkerNetwork workerNetwork;
+    private final @Nullable ProxiedListener workerNetwork;
+    private final @Nullable ProxiedListener brokerNetwork;
 
     public Testbed(TestbedOptions options, int brokerCount, int workerCoreCount) throws IOException {
-        this(options, brokerCount, workerCoreCount, false);
+        this(options, brokerCount, workerCoreCount, false, 0);
     }
 
-    /** {@code hasProxy} enables {@link #getWorkerNetwork}. */
-    public Testbed(TestbedOptions options, int brokerCount, int workerCoreCount, boolean hasProxy) throws IOException {
+    /** {@code hasProxy} enables {@link #getWorkerNetwork}. Each fetch of a follower takes {@code replicationDelayMs} longer. */
+    public Testbed(
+            TestbedOptions options, int brokerCount, int workerCoreCount, boolean hasProxy, long replicationDelayMs)
+            throws IOException {
         if (options.liveIdCount < MIN_LIVE_ID_COUNT) {
             throw new IllegalArgumentException(
                     "--live-ids is " + options.liveIdCount + "; expected at least " + MIN_LIVE_ID_COUNT);
@@ -71,18 +75,23 @@ public final class Testbed implements AutoCloseable {
                 .withProperty("transaction.abort.timed.out.transaction.cleanup.interval.ms", "250")
                 .withProperty("group.min.session.timeout.ms", "1000");
         Path brokerDirectory = Objects.requireNonNullElse(options.brokerDirectory, directory);
-        workerNetwork = hasProxy ? new WorkerNetwork(brokerCount) : null;
-        cluster = LocalCluster.start(
-                brokerDirectory.resolve("brokers-" + brokerCount),
-                brokerCount,
-                workerNetwork == null ? brokers : workerNetwork.addListener(brokers));
+        workerNetwork = hasProxy ? new ProxiedListener(brokerCount, 0) : null;
+        if (workerNetwork != null) {
+            brokers = workerNetwork.addListener("WORKERS", brokers);
+        }
+        brokerNetwork = replicationDelayMs > 0 ? new ProxiedListener(brokerCount, replicationDelayMs) : null;
+        if (brokerNetwork != null) {
+            brokers =
+                    brokerNetwork.addListener("BROKERS", brokers).withProperty("inter.broker.listener.name", "BROKERS");
+        }
+        cluster = LocalCluster.start(brokerDirectory.resolve("brokers-" + brokerCount), brokerCount, brokers);
     }
 
     public LocalCluster getCluster() {
         return cluster;
     }
 
-    public WorkerNetwork getWorkerNetwork() {
+    public ProxiedListener getWorkerNetwork() {
         return Objects.requireNonNull(workerNetwork, "the testbed was created without hasProxy");
     }
 
@@ -126,9 +135,7 @@ public final class Testbed implements AutoCloseable {
             Host.sleep(Duration.ofSeconds(7));
         }
         cluster.close();
-        if (workerNetwork != null) {
-            workerNetwork.close();
-        }
+        Stream.of(workerNetwork, brokerNetwork).filter(Objects::nonNull).forEach(ProxiedListener::close);
         allCores.confineProcess(ProcessHandle.current());
         if (isTemporary) {
             Host.deleteDirectory(directory);

@@ -23,7 +23,7 @@ public record Topic(LocalCluster cluster, String name, int partitionCount) {
      * Creates a topic whose segments roll only by size. A broker compares {@code segment.ms} with record timestamps, so
      * its default would add one open file per partition for each window of event time.
      */
-    void createIfAbsent() {
+    public void createIfAbsent() {
         ClusterAdmin.createTopic(
                 cluster.getAdmin(), name, partitionCount, Map.of("segment.ms", String.valueOf(Long.MAX_VALUE)));
     }

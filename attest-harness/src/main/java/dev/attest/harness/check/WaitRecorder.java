@@ -65,6 +65,13 @@ public final class WaitRecorder {
                 maxMs);
     }
 
+    /** Returns a {@code percentile}, from 0 to 100, of the waits that {@link #summarize} covers. */
+    public synchronized long getPercentileMs(long fromMs, long toMs, double percentile) {
+        Histogram histogram = new Histogram(2);
+        getBuckets(fromMs, toMs).forEach(bucket -> histogram.add(bucket.histogram));
+        return histogram.getValueAtPercentile(percentile);
+    }
+
     /** Returns each partition's longest wait among those that {@link #summarize} covers. */
     public synchronized Map<Integer, Long> getMaxMsByPartition(long fromMs, long toMs) {
         Map<Integer, Long> maxima = new TreeMap<>();

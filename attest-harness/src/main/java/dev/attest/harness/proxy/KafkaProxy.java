@@ -41,10 +41,16 @@ public final class KafkaProxy implements AutoCloseable {
     });
 
     private volatile long connectionDelayMs;
+    private volatile long fetchDelayMs;
 
     /** Delays the first request of each new connection, as TLS and SASL handshakes do on a slow network. */
     public void setConnectionDelayMs(long connectionDelayMs) {
         this.connectionDelayMs = connectionDelayMs;
+    }
+
+    /** Delays each response to a fetch. Between brokers, that slows the replication. */
+    public void setFetchDelayMs(long fetchDelayMs) {
+        this.fetchDelayMs = fetchDelayMs;
     }
 
     /** Starts to forward {@code proxyPort} to {@code brokerPort}. */
@@ -135,6 +141,9 @@ public final class KafkaProxy implements AutoCloseable {
                                 .keySet());
             }
             applyRules(exchange.request(), false);
+            if (fetchDelayMs > 0 && exchange.request().apiKey() == ApiKeys.FETCH) {
+                Thread.sleep(fetchDelayMs);
+            }
             client.getOutputStream().write(frame);
         }
     }
