@@ -70,19 +70,33 @@
   </dependencies>
 
   <build>
+    <testResources>
+      <testResource>
+        <directory>src/test/resources</directory>
+      </testResource>
+      <!-- The balanced order starts unlisted classes, then the longest. Each run overwrites these copies. -->
+      <testResource>
+        <directory>src/test/durations</directory>
+        <targetPath>${project.basedir}</targetPath>
+      </testResource>
+    </testResources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- A failing seed is replayed with its log; hundreds of passing ones need none. -->
           <argLine>-Xmx3g -XX:+UseParallelGC -Dorg.slf4j.simpleLogger.defaultLogLevel=off</argLine>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>unit</runOrderStatisticsFileChecksum>
         </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each fork runs its own brokers and workers: one fork for every 5 cores, and at least one. -->
-          <forkCount>0.2C</forkCount>
+          <!-- Each fork runs its own brokers and workers: one fork for every 3 cores, and at least one. -->
+          <forkCount>0.34C</forkCount>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>integration</runOrderStatisticsFileChecksum>
           <argLine>-Xmx1g</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>

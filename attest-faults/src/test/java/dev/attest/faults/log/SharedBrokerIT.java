@@ -131,5 +131,6 @@ class SharedBrokerIT {
         getResult(cluster.getAdmin()
                 .alterClientQuotas(List.of(new ClientQuotaAlteration(defaultUser, List.of(limit))))
                 .all());
+        MetadataBarrier.waitForBrokers(cluster.getAdmin());
     }
 }

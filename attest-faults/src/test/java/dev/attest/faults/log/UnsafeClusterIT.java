@@ -4,7 +4,6 @@ import static dev.attest.faults.log.LogFixture.PARTITION_COUNT;
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -15,10 +14,8 @@ import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,7 +29,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,21 +72,16 @@ class UnsafeClusterIT {
             Log log = fixture.openLog();
             String topic = suffix.startsWith("-") ? fixture.topics.applicationId() + suffix : suffix;
             ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-            // The broker that answers may not know the new topic yet.
-            String original = await().atMost(Duration.ofMinutes(1))
-                    .ignoreException(UnknownTopicOrPartitionException.class)
-                    .until(
-                            () -> getResult(admin.describeConfigs(List.of(resource))
-                                            .all())
-                                    .get(resource)
-                                    .get(key)
-                                    .value(),
-                            Objects::nonNull);
-            setTopicSetting(fixture, resource, key, value);
+            MetadataBarrier.waitForBrokers(admin);
+            String original = getResult(admin.describeConfigs(List.of(resource)).all())
+                    .get(resource)
+                    .get(key)
+                    .value();
+            setTopicSetting(resource, key, value);
             try {
                 assertRefused(fixture, log, "Topic " + topic + " has " + key + "=" + value);
             } finally {
-                setTopicSetting(fixture, resource, key, original);
+                setTopicSetting(resource, key, original);
             }
             assertThat(fixture.waitFor(log.findUnsafeSettings())).isEmpty();
         }
@@ -121,7 +112,9 @@ class UnsafeClusterIT {
             assertOpenFails(fixture::openLog, "Output topic " + output + " does not exist");
             getResult(admin.createTopics(List.of(new NewTopic(output, 1, (short) 1)))
                     .all());
+            MetadataBarrier.waitForBrokers(admin);
             assertOpenFails(fixture::openLog, output + " has replication.factor=1");
+            MetadataBarrier.waitForBrokers(admin);
             assertThat(getResult(admin.listTopics().names()))
                     .filteredOn(name -> name.startsWith(fixture.topics.applicationId() + "-"))
                     .containsOnly(input, output);
@@ -160,6 +153,7 @@ class UnsafeClusterIT {
                             .map(log -> fixture.waitFor(log.describeTopics(fixture.topics.listAll())))
                             .distinct())
                     .hasSize(1);
+            MetadataBarrier.waitForBrokers(admin);
             assertThat(listReplicas(fixture.topics.getChangelog()))
                     .hasSize(PARTITION_COUNT)
                     .isEqualTo(listReplicas(fixture.getOutput(0).topic()));
@@ -175,17 +169,11 @@ class UnsafeClusterIT {
     }
 
     /** Returns once every broker reports the value. */
-    private static void setTopicSetting(KafkaFixture fixture, ConfigResource topic, String key, String value) {
+    private static void setTopicSetting(ConfigResource topic, String key, String value) {
         getResult(admin.incrementalAlterConfigs(Map.of(
                         topic, List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
                 .all());
-        fixture.waitUntil(() -> IntStream.range(0, 30)
-                .allMatch(unused -> getResult(
-                                admin.describeConfigs(List.of(topic)).all())
-                        .get(topic)
-                        .get(key)
-                        .value()
-                        .equals(value)));
+        MetadataBarrier.waitForBrokers(admin);
     }
 
     private static void assertRefused(KafkaFixture fixture, Log runningLog, String expectedMessage) {
