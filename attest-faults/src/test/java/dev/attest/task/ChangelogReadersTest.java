@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.log.LogReader;
+import dev.attest.protocol.MigrationReader;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
@@ -41,7 +42,7 @@ class ChangelogReadersTest extends LocalCopyTestBase {
         IntStream.range(0, 3).forEach(store::runMaintenance);
         Changelog changelog = new Changelog(partition, log, log.openReader(LogReader.Purpose.CHANGELOG), host);
 
-        try (MigrationReader migration = new MigrationReader(store, changelog, host)) {
+        try (MigrationReader migration = MigrationReader.createForMigration(store, changelog, host)) {
             runUntil(() -> {
                 host.hasBudget = true;
                 migration.advance();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the changelog to a copy: from its last commit if it has one that the log still holds, else as a rebuild. */
 public final class Follower implements AutoCloseable {
     private static final long RETRY_DELAY_MS = 200;
+    private static final long AUDIT_RETRY_DELAY_MS = 2_000;
 
     private final Replica copy;
     private final Changelog changelog;
@@ -28,7 +29,9 @@ public final class Follower implements AutoCloseable {
     private @Nullable Request<OffsetRange> offsetsAfterLoss;
     private @Nullable String suspectedDamage;
     private @Nullable PendingBarrier barrier;
+    private @Nullable MigrationReader audit;
     private long retryAtMs = Long.MIN_VALUE;
+    private long nextAuditMs = Long.MIN_VALUE;
     private long appliedCount;
     private boolean isInsideSnapshot;
     private long progressCount;
@@ -112,15 +115,34 @@ public final class Follower implements AutoCloseable {
 
     /** Returns whether the copy is complete, warm and at the last stable offset. Not proof that the log has ended. */
     public boolean isCaughtUp() {
-        return getLag() == 0
-                && chain.isAnchored()
-                && copy.open().isComplete()
-                && copy.open().isWarm();
+        return hasReadAllCommits() && !copy.open().needsAudit() && copy.open().isWarm();
+    }
+
+    private boolean hasReadAllCommits() {
+        return getLag() == 0 && chain.isAnchored() && copy.open().isComplete();
+    }
+
+    /** Returns whether the copy applies no commits until its {@linkplain TaskStore#needsAudit audit} has ended. */
+    public boolean isAuditing() {
+        return audit != null;
+    }
+
+    /** Returns the offset that the audit reads next, or -1 unless it reads the changelog. */
+    public long getAuditPosition() {
+        return audit == null ? -1 : audit.getPosition();
     }
 
     /** Applies what has been fetched, within the host's restore budget. */
     public void advance() {
         TaskStore store = copy.open();
+        if (store.needsAudit() && hasReadAllCommits() && host.hasReached(nextAuditMs)) {
+            // A reader has one cursor per partition.
+            close();
+            audit = MigrationReader.createForAudit(store, changelog, host);
+        }
+        if (audit != null && !pollAudit(audit)) {
+            return;
+        }
         try {
             if (reader == null) {
                 startReader();
@@ -132,6 +154,16 @@ public final class Follower implements AutoCloseable {
             close();
             offsetsAfterLoss = changelog.requestOffsets();
         }
+    }
+
+    private boolean pollAudit(MigrationReader current) {
+        progressCount++;
+        host.scheduleStep(MigrationReader.AUDIT_CHECK_INTERVAL_MS);
+        if (current.advance()) {
+            audit = null;
+            nextAuditMs = host.getNowMs() + AUDIT_RETRY_DELAY_MS;
+        }
+        return audit == null;
     }
 
     private void applyCommits(CommitReader source, TaskStore store) {
@@ -235,6 +267,10 @@ public final class Follower implements AutoCloseable {
 
     @Override
     public void close() {
+        if (audit != null) {
+            audit.close();
+            audit = null;
+        }
         if (reader != null) {
             reader.close();
             reader = null;

@@ -119,7 +119,13 @@ public final class Verifier {
         awaited = "the verification of its rebuilt files";
         lastProgressMs = scheduling.getNowMs();
         Replica copy = follower.getCopy();
-        if (copy.getLastCommit() != null && !copy.open().prepareWriteBuffer()) {
+        CommitPoint last = copy.getLastCommit();
+        if (last != null && copy.open().needsAudit()) {
+            changelog.checkLogStart(offsets.getResult().start(), last.header());
+            scheduling.scheduleStep(MigrationReader.AUDIT_CHECK_INTERVAL_MS);
+            return null;
+        }
+        if (last != null && !copy.open().prepareWriteBuffer()) {
             scheduling.scheduleStep(Backpressure.POLL_INTERVAL_MS);
             return null;
         }

@@ -3,6 +3,7 @@ package dev.attest.recovery;
 import dev.attest.control.ControlRecord;
 import dev.attest.log.InputGaps;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ public final class MoveInput {
                 }
             });
             if (last != null) {
-                commitProgress(log, partition, last, acceptGaps(log, partition, progress.withPositions(targets)));
+                commitProgress(
+                        log, partition, last, acceptGaps(log, partition, progress.withPositions(targets), requested));
             }
         }
         if (!unknown.isEmpty()) {
@@ -55,11 +57,21 @@ public final class MoveInput {
     }
 
     /** If a gap has halted the task, permits those up to the input's end, so that the records between them get results. */
-    private static InputProgress acceptGaps(DamagedLog log, int partition, InputProgress progress) {
+    private static InputProgress acceptGaps(
+            DamagedLog log, int partition, InputProgress progress, Map<String, Long> requested) {
         ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
         for (String topic : progress.positions().keySet()) {
             TopicPartition input = new TopicPartition(topic, partition);
             if (halt != null && halt.reason().contains(InputGaps.describeGap(input))) {
+                if (!log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2)) {
+                    // A commit of format version 1 stores positions only.
+                    if (requested.containsKey(topic)) {
+                        return progress;
+                    }
+                    throw new IllegalStateException(
+                            "accepting the gaps in " + input
+                                    + " needs feature level 2 (see 'attest upgrade show'). At level 1, give an offset after the last gap with --partition, --topic and --offset");
+                }
                 return InputGaps.acceptGaps(
                         progress, topic, InputProbe.getOffsets(log, input).end());
             }

@@ -12,6 +12,7 @@ import dev.attest.program.Program;
 import dev.attest.protocol.AcquisitionTrace;
 import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.InputTopicIds;
+import dev.attest.protocol.MigrationReader;
 import dev.attest.protocol.SessionClaim;
 import dev.attest.protocol.VerifiedState;
 import dev.attest.runtime.Request;
@@ -89,7 +90,7 @@ final class ActiveTask implements Participant {
 
         Changelog source = new Changelog(changelog, context.log(), host.getChangelogReader(), host);
         repair = new ChangelogRepair(state, source, context, host);
-        migration = new MigrationReader(store, source, host);
+        migration = MigrationReader.createForMigration(store, source, host);
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         CommitPoint last = store.getLastCommit();
         InputProgress progress = last == null

@@ -102,11 +102,15 @@ final class Blockers {
     }
 
     private Stall describeRestore(Follower follower, long nowMs) {
-        if (follower.getPosition() != followerPosition) {
-            followerPosition = follower.getPosition();
+        long position = follower.isAuditing() ? follower.getAuditPosition() : follower.getPosition();
+        if (position != followerPosition) {
+            followerPosition = position;
             followerMovedMs = nowMs;
         }
-        if (follower.getLag() == 0) {
+        if (follower.isAuditing() && (position < 0 || nowMs - followerMovedMs < RECENT_MS)) {
+            return new Stall(Cause.RESTORING, "the copy compares its files of format version 1 with the changelog", 0);
+        }
+        if (follower.getLag() == 0 && !follower.isAuditing()) {
             return new Stall(
                     Cause.RESTORING,
                     "the copy loads its files, or waits for its barrier or the check of the topics",

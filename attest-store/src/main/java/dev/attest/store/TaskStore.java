@@ -60,6 +60,16 @@ public interface TaskStore extends AutoCloseable {
      */
     void verifyLastCommit(CommitRecord logged);
 
+    /**
+     * Returns whether a complete store must pass {@link #startAudit} before it may run its task: its manifest says that
+     * entries have expired, and no commit has the digests that would confirm it.
+     */
+    boolean needsAudit();
+
+    /** Returns the comparison with the changelog, or null while the runs are scanned. A commit in between repeats the scan. */
+    @Nullable
+    DigestMigration startAudit();
+
     /** Returns the migration that a complete store needs, or null if it needs none or is not ready for it yet. */
     @Nullable
     DigestMigration startDigestMigration();

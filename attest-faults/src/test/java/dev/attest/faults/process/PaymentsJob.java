@@ -143,18 +143,20 @@ public final class PaymentsJob implements AutoCloseable {
                 "--window=" + window.toSeconds() + "s",
                 "--state-directory=" + getStateDirectory(workers.size()),
                 "--name=" + getWorkerName(workers.size()),
-                "--config=" + writeConfigFile(Map.of())));
+                "--config=" + writeConfigFile(workers.size(), Map.of())));
         command.addAll(List.of(extraArguments));
         return startProcess(command);
     }
 
     /** Starts the next worker as {@code mainClass <configuration file> <input> <output> <window>}. */
     public ChildProcess startLibraryWorker(Class<?> mainClass) {
-        Path configFile = writeConfigFile(Map.of(
-                "bootstrap.servers", cluster.getBootstrapServers(),
-                "application.id", applicationId,
-                "state.dir", getStateDirectory(workers.size()).toString(),
-                "worker.name", getWorkerName(workers.size())));
+        Path configFile = writeConfigFile(
+                workers.size(),
+                Map.of(
+                        "bootstrap.servers", cluster.getBootstrapServers(),
+                        "application.id", applicationId,
+                        "state.dir", getStateDirectory(workers.size()).toString(),
+                        "worker.name", getWorkerName(workers.size())));
         return startProcess(List.of(
                 ChildProcess.getJavaExecutable(),
                 "-Xmx256m",
@@ -170,9 +172,14 @@ public final class PaymentsJob implements AutoCloseable {
                 window.toString()));
     }
 
+    /** Makes the properties so far apply to the next start of a worker of {@code attest payments}. */
+    public void updateConfigFile(int workerIndex) {
+        writeConfigFile(workerIndex, Map.of());
+    }
+
     /** The client IDs of a worker begin with its name. */
-    private Path writeConfigFile(Map<String, String> extraSettings) {
-        String name = getWorkerName(workers.size());
+    private Path writeConfigFile(int workerIndex, Map<String, String> extraSettings) {
+        String name = getWorkerName(workerIndex);
         Map<String, String> merged = new TreeMap<>(settings);
         merged.putAll(extraSettings);
         merged.put("client.id", name);

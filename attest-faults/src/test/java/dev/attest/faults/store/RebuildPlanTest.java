@@ -33,6 +33,9 @@ class RebuildPlanTest {
                     process.store.planRebuild(last);
                 }
                 process.store.apply(record);
+                assertThat(record.offset() < sweepOffset && process.store.isComplete())
+                        .as("complete at offset %d, before the sweep at %d", record.offset(), sweepOffset)
+                        .isFalse();
                 process.drainBackgroundWork();
                 if (record.offset() < sweepOffset) {
                     assertThat(process.store.isComplete()).isFalse();

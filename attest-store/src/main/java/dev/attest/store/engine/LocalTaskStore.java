@@ -22,6 +22,7 @@ import dev.attest.store.WriteBuffer;
 import dev.attest.store.commit.CommitEncoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.io.FileReference;
+import dev.attest.store.table.WindowedSetTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -164,6 +165,19 @@ final class LocalTaskStore implements TaskStore {
     @Override
     public void verifyLastCommit(CommitRecord logged) {
         runOrFail(() -> TaskInspector.verifyAgainstLog(state.describeContent(identity), logged));
+    }
+
+    @Override
+    public boolean needsAudit() {
+        return state.isComplete() && TaskMigration.needsAudit(state);
+    }
+
+    @Override
+    public @Nullable DigestMigration startAudit() {
+        requireComplete();
+        DigestMigration audit = TaskMigration.startMigration(state, WindowedSetTable::pollAudit);
+        maintenance.setVerificationAwaited(audit == null);
+        return audit;
     }
 
     @Override

@@ -14,6 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The migrations of a task's windowed sets, by store name, as of the commit {@code end}. */
 record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> sets) implements DigestMigration {
+    static boolean needsAudit(TaskState state) {
+        for (TaskState.Store store : state.getStores()) {
+            if (store.table() instanceof WindowedSetTable set && set.needsAudit()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns null if no set is ready for one. */
     static @Nullable TaskMigration startMigration(TaskState state) {
         return startMigration(state, WindowedSetTable::startMigration);

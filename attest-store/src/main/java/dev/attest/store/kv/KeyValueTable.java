@@ -151,7 +151,7 @@ public final class KeyValueTable implements Table {
             baseSequence = Math.max(commit.sequence(), firstNeededSequence);
             isVerified = isSealedLayer;
         } else if (commit.version() != version) {
-            // A manifest of version 1 had no transitions, so only a scan shows that its runs have the logged digest.
+            // The transitions of runs of version 1 are only assumed.
             isVerified = false;
         }
         version = commit.version();
@@ -301,7 +301,8 @@ public final class KeyValueTable implements Table {
     private void readManifest(ByteReader section, List<BlockFile> files, FormatVersion manifestVersion) {
         version = manifestVersion;
         baseSequence = section.readVarLong();
-        isVerified = section.readVarIntAtMost(1) == 1;
+        // A manifest of version 1 has no transitions, so only a scan shows that its runs have the logged digest.
+        isVerified = section.readVarIntAtMost(1) == 1 && version != FormatVersion.V1;
         state = SweepState.readFrom(section, 0);
         flushedState = state;
         long digest = state.content.digest;

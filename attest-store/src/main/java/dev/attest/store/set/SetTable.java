@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class SetTable implements WindowedSetTable {
     private record RunBuckets(List<Run> runs, BucketLayout layout, Tally sum) {}
 
+    /** The combined buckets of the entries that the table held at {@code state}. */
+    private record AuditScan(SetState state, Tally held) {}
+
     private final String subject;
     private final PairHasher hasher;
     private final FileSystem fileSystem;
@@ -48,6 +51,10 @@ final class SetTable implements WindowedSetTable {
 
     /** The last result of {@link #combineRunBuckets}, which every commit needs. */
     private @Nullable RunBuckets runBuckets;
+
+    private boolean hasUnconfirmedExpiry;
+    private boolean isAuditScanDue;
+    private @Nullable AuditScan auditScan;
 
     private long sealedDigest;
 
@@ -77,6 +84,7 @@ final class SetTable implements WindowedSetTable {
         state = flushedState;
         liveCommits = flushedLiveCommits.copy();
         hasState = !state.equals(SetState.EMPTY);
+        hasUnconfirmedExpiry = !runs.getRetired().equals(Tally.ZERO);
         startDigests(state.buckets());
     }
 
@@ -189,24 +197,58 @@ final class SetTable implements WindowedSetTable {
         if (buckets == null || state.hasDigests() || isMigrated || !hasScannedRuns) {
             return null;
         }
-        Tally held = combineBuckets(buckets);
-        return new SetMigration(buckets, hasher, logged -> {
+        return createComparison(combineBuckets(buckets), () -> isMigrated = true);
+    }
+
+    private Migration createComparison(Tally held, Runnable onMatch) {
+        return new SetMigration(state.getOrCreateBuckets(), hasher, logged -> {
             held.verifyEquals(logged, "compared with the changelog, " + subject);
-            isMigrated = true;
+            onMatch.run();
         });
     }
 
     @Override
     public @Nullable Migration startAudit() {
-        if (state.hasDigests()) {
-            return null;
-        }
-        BucketLayout buckets = state.getOrCreateBuckets();
-        Tally held = runs.getRuns().stream()
-                .map(run -> run.scanDigests(buckets, hasher, () -> {}).combineBuckets(buckets))
+        return state.hasDigests()
+                ? null
+                : createComparison(scanRuns(runs.getRuns(), state.getOrCreateBuckets(), () -> {}), () -> {});
+    }
+
+    private Tally scanRuns(List<Run> sources, BucketLayout buckets, Runnable cancellationCheck) {
+        return sources.stream()
+                .map(run -> run.scanDigests(buckets, hasher, cancellationCheck).combineBuckets(buckets))
                 .reduce(Tally.ZERO, Tally::plus);
-        return new SetMigration(
-                buckets, hasher, logged -> held.verifyEquals(logged, "compared with the changelog, " + subject));
+    }
+
+    @Override
+    public boolean needsAudit() {
+        return hasUnconfirmedExpiry && !state.hasDigests();
+    }
+
+    @Override
+    public @Nullable Migration pollAudit() {
+        if (needsAudit() && auditScan != null && auditScan.state().equals(state)) {
+            return createComparison(auditScan.held(), () -> hasUnconfirmedExpiry = false);
+        }
+        isAuditScanDue = needsAudit();
+        return null;
+    }
+
+    private TableJob prepareAuditScan() {
+        SetState scanned = state;
+        List<Run> sources = runs.getRuns();
+        BucketLayout buckets = scanned.getOrCreateBuckets();
+        BucketDigests unflushed = new BucketDigests(buckets);
+        listLogs().forEach(unflushed::addLog);
+        return new RunJob<AuditScan>(
+                sources.stream().mapToLong(run -> run.getFile().getLength()).sum(),
+                context -> new AuditScan(
+                        scanned,
+                        scanRuns(sources, buckets, context::checkCancelled).plus(unflushed.combineBuckets(buckets))),
+                result -> {
+                    auditScan = result;
+                    isAuditScanDue = false;
+                });
     }
 
     @Override
@@ -329,6 +371,9 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable TableJob prepareMerge(boolean isComplete) {
+        if (isAuditScanDue) {
+            return prepareAuditScan();
+        }
         if (flushedState.buckets() != null && !hasScannedRuns) {
             Run run = findRunWithoutDigests();
             if (run != null) {

@@ -45,12 +45,13 @@ class WrongRunsTest {
     private static final List<StoreDefinition> DEFINITIONS = List.of(
             new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 604_800),
             new StoreDefinition("totals", StoreDefinition.Kind.KEY_VALUE, 0));
-    private static final long NOW_SECONDS = 1_800_000_000;
+
     private static final int RUN_COUNT = 3;
 
     private final List<CommittedRecord> log = new ArrayList<>();
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private long nowSeconds = 1_800_000_000;
 
     @TempDir
     Path path;
@@ -229,13 +230,34 @@ class WrongRunsTest {
     }
 
     @Test
-    void keyValueRunsOfVersion1AreScannedAfterTheFirstCommitOfVersion2() throws IOException {
+    void keyValueRunsOfVersion1AreScannedBeforeTheFirstWrite() throws IOException {
         writeRuns(FormatVersion.V1);
         replaceStore(1, readStore(1).selectRuns(List.of(0, 2), List.of(0, 2)));
+        try (StateDirectory directory = openDirectory()) {
+            assertThatThrownBy(() -> directory.openTask(IDENTITY).openWriteBuffer(DEFINITIONS))
+                    .isInstanceOf(CorruptionException.class)
+                    .hasMessageContaining("store 'totals' has 2 entries");
+        }
+    }
 
-        assertThatThrownBy(this::runMigration)
-                .isInstanceOf(CorruptionException.class)
-                .hasMessageContaining("store 'totals' has 2 entries");
+    @Test
+    void copyOfVersion1WithExpiredEntriesPassesItsAudit() {
+        writeRuns(FormatVersion.V1);
+        nowSeconds += 604_801;
+        writeRuns(FormatVersion.V1);
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
+        }
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            assertThat(store.needsAudit()).isTrue();
+            assertThat(store.startAudit()).isNull();
+            IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
+            DigestMigration audit = store.startAudit();
+            log.subList((int) audit.getStartOffset(), log.size()).forEach(commit -> audit.addCommit(commit.record()));
+            assertThat(store.needsAudit()).isFalse();
+        }
     }
 
     /** Commits continue while the migration reads the log. */
@@ -274,10 +296,10 @@ class WrongRunsTest {
 
     private void commitEntry(TaskStore store, WriteBuffer buffer) {
         byte[] key = {(byte) log.size()};
-        buffer.getWindowedSet("seen").add(key, key, NOW_SECONDS);
+        buffer.getWindowedSet("seen").add(key, key, nowSeconds);
         buffer.getKeyValueStore("totals").put(key, key);
         log.add(new CommittedRecord(
-                buffer.seal(new UUID(2, 2), 0, new InputProgress(new TreeMap<>(), 1000 * NOW_SECONDS)), log.size()));
+                buffer.seal(new UUID(2, 2), 0, new InputProgress(new TreeMap<>(), 1000 * nowSeconds)), log.size()));
         store.apply(log.get(log.size() - 1));
     }
 

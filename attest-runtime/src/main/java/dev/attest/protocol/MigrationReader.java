@@ -1,41 +1,60 @@
-package dev.attest.task;
+package dev.attest.protocol;
 
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.log.LogException;
-import dev.attest.protocol.RestoreHost;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.TaskStore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the changelog for the {@link DigestMigration} of a running task, within the budget that restores share. */
-final class MigrationReader implements AutoCloseable {
+/** Reads the changelog for a {@link DigestMigration}, within the budget that restores share. */
+public final class MigrationReader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MigrationReader.class);
-    private static final long CHECK_INTERVAL_MS = 1_000;
+    private static final long MIGRATION_CHECK_INTERVAL_MS = 1_000;
+    static final long AUDIT_CHECK_INTERVAL_MS = 50;
 
     private record Attempt(DigestMigration migration, CommitReader reader, ChainCheck chain) {}
 
-    private final TaskStore store;
+    private final Supplier<@Nullable DigestMigration> starter;
+    private final long checkIntervalMs;
     private final Changelog changelog;
     private final RestoreHost host;
     private @Nullable Attempt attempt;
     private long nextCheckMs = Long.MIN_VALUE;
 
-    MigrationReader(TaskStore store, Changelog changelog, RestoreHost host) {
-        this.store = store;
+    private MigrationReader(
+            Supplier<@Nullable DigestMigration> starter, long checkIntervalMs, Changelog changelog, RestoreHost host) {
+        this.starter = starter;
+        this.checkIntervalMs = checkIntervalMs;
         this.changelog = changelog;
         this.host = host;
     }
 
-    /** Starts or continues the migration, if the store needs one. Throws if the copy or the log is damaged. */
-    void advance() {
+    /** Returns a reader for {@link TaskStore#startDigestMigration}. */
+    public static MigrationReader createForMigration(TaskStore store, Changelog changelog, RestoreHost host) {
+        return new MigrationReader(store::startDigestMigration, MIGRATION_CHECK_INTERVAL_MS, changelog, host);
+    }
+
+    /** Returns a reader for {@link TaskStore#startAudit}. */
+    static MigrationReader createForAudit(TaskStore store, Changelog changelog, RestoreHost host) {
+        return new MigrationReader(store::startAudit, AUDIT_CHECK_INTERVAL_MS, changelog, host);
+    }
+
+    /** Returns the offset that is read next, or -1 while the store is not ready. */
+    long getPosition() {
+        return attempt == null ? -1 : attempt.reader().getPosition();
+    }
+
+    /** Starts or continues an attempt, and returns whether it has ended. Throws if the copy or the log is damaged. */
+    public boolean advance() {
         if (attempt == null && host.getNowMs() >= nextCheckMs) {
-            nextCheckMs = host.getNowMs() + CHECK_INTERVAL_MS;
-            DigestMigration migration = store.startDigestMigration();
+            nextCheckMs = host.getNowMs() + checkIntervalMs;
+            DigestMigration migration = starter.get();
             if (migration != null) {
                 attempt = new Attempt(
                         migration,
@@ -47,17 +66,20 @@ final class MigrationReader implements AutoCloseable {
         try {
             if (attempt != null && readCommits(attempt)) {
                 LOGGER.info(
-                        "Task {}: the windowed sets match the changelog, and commits now cover their digests",
+                        "Task {}: the windowed sets match the changelog",
                         changelog.partition().partition());
                 close();
+                return true;
             }
         } catch (LogException e) {
             LOGGER.warn(
-                    "Task {}: the migration of the digests starts again: {}",
+                    "Task {}: the comparison with the changelog starts again: {}",
                     changelog.partition().partition(),
                     e.getMessage());
             close();
+            return true;
         }
+        return false;
     }
 
     private boolean readCommits(Attempt current) {
