@@ -15,8 +15,8 @@ public interface TransactionWriter extends AutoCloseable {
         public static final Timings ZERO = new Timings(0, 0, 0, 0, 0);
     }
 
-    /** A hint that a commit to the partitions with the number {@code partition} will follow. */
-    default void openConnections(int partition) {}
+    /** A hint that a commit to the partitions with the number {@code partition} will follow. The writer can begin its transaction. */
+    default void expectCommit(int partition) {}
 
     /**
      * Completes, in any way, when a commit would no longer wait for its predecessor's markers.

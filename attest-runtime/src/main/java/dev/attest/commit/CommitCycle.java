@@ -94,7 +94,7 @@ public final class CommitCycle implements AutoCloseable {
         arrivals.startAcquisition(partition, scheduling.getNowMs());
         Session session = getReadySession();
         if (session != null && session.getProducers().getSpareWriter() != null) {
-            session.getProducers().getSpareWriter().openConnections(partition);
+            session.getProducers().getSpareWriter().expectCommit(partition);
         }
     }
 

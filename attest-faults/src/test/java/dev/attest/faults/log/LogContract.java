@@ -126,7 +126,7 @@ abstract class LogContract {
             fixture.waitFor(fixture.commit(writers.get(index % 2), values.get(index)));
         }
         assertThat(fixture.waitFor(writers.get(0).measureMarkerDelayMs())).isNotNegative();
-        writers.get(2).openConnections(0);
+        writers.get(2).expectCommit(0);
         fixture.waitFor(fixture.openLog().fence(sessionId));
         for (TransactionWriter writer : writers) {
             assertThatThrownBy(() -> fixture.waitFor(fixture.commit(writer, "fenced")))
@@ -134,6 +134,18 @@ abstract class LogContract {
         }
         assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).isEqualTo(values);
         assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).isEqualTo(values);
+    }
+
+    @Test
+    void expectedCommitNeedNotFollow() {
+        TransactionWriter writer = fixture.waitFor(log.openWriter(UUID.randomUUID()));
+        writer.expectCommit(0);
+        writer.expectCommit(Integer.MAX_VALUE);
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).isEmpty();
+        fixture.waitFor(fixture.commit(writer, "0"));
+        writer.expectCommit(1);
+        fixture.waitFor(fixture.commit(writer, "1"));
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("0", "1");
     }
 
     @Test

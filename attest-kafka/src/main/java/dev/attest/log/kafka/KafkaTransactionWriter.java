@@ -1,5 +1,8 @@
 package dev.attest.log.kafka;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.ArrayList;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerDelay;
 import dev.attest.log.kafka.marker.MarkerGuard;
@@ -42,6 +45,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             new ScheduledThreadPoolExecutor(1, task -> Futures.createThread("commit", task));
     private final Supplier<@Nullable MarkerGuard> guardSource;
     private final Consumer<Client> onClose;
+    private final BlockingQueue<Integer> expectedPartitions = new LinkedBlockingQueue<>();
     private volatile boolean isBeginPending;
     private volatile boolean isCommitRequested;
     private volatile List<String> topics = List.of();
@@ -57,6 +61,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private Map<TopicPartition, TransactionalProducer.WrittenRange> previousOffsets = Map.of();
     private boolean hasConfirmedMarkers;
     private long previousEndNanos;
+    private long emptyCommitMs = Long.MAX_VALUE;
 
     /** {@code guardSource} returns null while no broker skips markers. The session uses {@code turnCount} writers in turn. */
     KafkaTransactionWriter(
@@ -82,14 +87,9 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     }
 
     @Override
-    public void openConnections(int partition) {
-        List<TopicPartition> partitions = topics.stream()
-                .map(topic -> new TopicPartition(topic, partition))
-                .toList();
-        var unused = submit(() -> {
-            Objects.requireNonNull(producer).openConnections(partitions, () -> isCommitRequested);
-            return true;
-        });
+    public void expectCommit(int partition) {
+        expectedPartitions.add(partition);
+        var unused = submit(this::beginExpectedTransaction);
     }
 
     @Override
@@ -173,6 +173,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             long requestedAtMs)
             throws ExecutionException, InterruptedException {
         isBeginPending = false;
+        emptyCommitMs = Long.MAX_VALUE;
         long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - previousEndNanos);
         waitForPreviousTransaction();
         TransactionalProducer.Offsets offsets =
@@ -198,11 +199,41 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         if (isBeginPending) {
             waitForPreviousTransaction();
             if (Objects.requireNonNull(producer).begin(previousOffsets.keySet())) {
-                startTimer(getMaxIdleMs(), () -> commitRecords(List.of(), List.of(), BrokerConnections.getNowMs()));
+                scheduleEmptyCommit();
             }
             isBeginPending = false;
         }
         return null;
+    }
+
+    /** Takes the handshakes and the registration of the partitions out of the first commit of acquired tasks. */
+    private @Nullable Void beginExpectedTransaction() throws ExecutionException, InterruptedException {
+        TransactionalProducer current = Objects.requireNonNull(producer);
+        Set<TopicPartition> partitions = new HashSet<>();
+        // The tasks of one failover arrive within a handshake, and share a request.
+        while (takeExpectedPartitions(partitions)) {
+            current.openConnections(List.copyOf(partitions), () -> isCommitRequested);
+        }
+        if (!partitions.isEmpty() && !isCommitRequested) {
+            waitForPreviousTransaction();
+            if (current.tryBegin(partitions)) {
+                scheduleEmptyCommit();
+            }
+        }
+        return null;
+    }
+
+    private boolean takeExpectedPartitions(Set<TopicPartition> partitions) {
+        List<Integer> numbers = new ArrayList<>();
+        expectedPartitions.drainTo(numbers);
+        numbers.forEach(number -> topics.forEach(topic -> partitions.add(new TopicPartition(topic, number))));
+        return !numbers.isEmpty();
+    }
+
+    private void scheduleEmptyCommit() {
+        long nowMs = BrokerConnections.getNowMs();
+        emptyCommitMs = Math.min(emptyCommitMs, nowMs + getMaxIdleMs());
+        startTimer(emptyCommitMs - nowMs, () -> commitRecords(List.of(), List.of(), BrokerConnections.getNowMs()));
     }
 
     /** Precedes every request of a transaction. */

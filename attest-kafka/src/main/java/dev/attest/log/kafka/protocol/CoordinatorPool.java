@@ -1,5 +1,8 @@
 package dev.attest.log.kafka.protocol;
 
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.attest.log.fence.TransactionCoordinator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -13,10 +16,14 @@ public final class CoordinatorPool {
     private static final int FIRST_CONNECTION_INDEX = 8;
 
     private static final int MAX_CONNECTION_COUNT = 24;
+    private static final int MAX_ROUTE_COUNT = 1_024;
 
     private final RequestLoop loop;
     private final int transactionTimeoutMs;
     private final int[] operationCounts = new int[MAX_CONNECTION_COUNT];
+
+    /** By transactional ID, so that a fence needs no lookup after its warm-up. */
+    private final Map<String, Route> routes = new LinkedHashMap<>();
 
     /** {@code transactionTimeoutMs} is any value that the brokers accept. */
     public CoordinatorPool(RequestLoop loop, int transactionTimeoutMs) {
@@ -30,8 +37,15 @@ public final class CoordinatorPool {
         int index = acquireConnection();
         return operation
                 .apply(new KafkaTransactionCoordinator(
-                        loop, FIRST_CONNECTION_INDEX + index, transactionalId, transactionTimeoutMs))
+                        loop, findRoute(transactionalId), FIRST_CONNECTION_INDEX + index, transactionalId, transactionTimeoutMs))
                 .whenComplete((result, error) -> releaseConnection(index));
+    }
+
+    private synchronized Route findRoute(String transactionalId) {
+        if (routes.size() > MAX_ROUTE_COUNT) {
+            routes.remove(routes.keySet().iterator().next());
+        }
+        return routes.computeIfAbsent(transactionalId, id -> new CoordinatorRoute(loop, CoordinatorType.TRANSACTION, id));
     }
 
     private synchronized int acquireConnection() {

@@ -32,15 +32,15 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
     private final CountingRoute route;
 
     /** {@code transactionTimeoutMs} is any value that the brokers accept. */
-    public KafkaTransactionCoordinator(
-            RequestLoop loop, int connectionIndex, String transactionalId, int transactionTimeoutMs) {
+    KafkaTransactionCoordinator(
+            RequestLoop loop, Route coordinator, int connectionIndex, String transactionalId, int transactionTimeoutMs) {
         this.loop = loop;
         this.transactionalId = transactionalId;
         this.transactionTimeoutMs = transactionTimeoutMs;
         readPolicy = loop.getDefaultPolicy().withConnection(connectionIndex);
         writePolicy = new RequestLoop.Policy(connectionIndex, readPolicy.timeoutMs(), /* isRepeatable= */ false);
         probe = ReplicationProbe.createRequest(transactionalId, transactionTimeoutMs);
-        route = new CountingRoute(new CoordinatorRoute(loop, CoordinatorType.TRANSACTION, transactionalId));
+        route = new CountingRoute(coordinator);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TransactionWriter.Timings;
 import java.util.ArrayList;
@@ -154,6 +155,17 @@ public final class TransactionalProducer implements AutoCloseable {
         addPartitions(current, partitions);
         epoch = current;
         return !addedPartitions.isEmpty();
+    }
+
+    /** Like {@link #begin}, for partitions that the transaction may not need, so that a missing ACL is no failure. */
+    public boolean tryBegin(Set<TopicPartition> partitions) throws InterruptedException {
+        ProducerEpoch current = epoch;
+        try {
+            return begin(partitions);
+        } catch (TopicAuthorizationException e) {
+            epoch = current;
+            return !addedPartitions.isEmpty();
+        }
     }
 
     /**
