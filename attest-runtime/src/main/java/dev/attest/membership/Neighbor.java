@@ -81,7 +81,9 @@ final class Neighbor implements AutoCloseable {
         Endpoint record = endpoints.findRecord(id);
         if (suspicion != null && record != null && record.status() == Endpoint.Status.SILENT) {
             suspicion = null;
-            remover.startRemovals(id);
+        }
+        if (pingIntervalMs == context.settings().getPingIntervalMs()) {
+            remover.prepareRemovals(id, scheduling.getNowMs());
         }
         if (!reconciler.pollReady() || record == null || endpoints.isReportedDead(id)) {
             return;
@@ -130,6 +132,8 @@ final class Neighbor implements AutoCloseable {
             boolean hasHeardAnother = isolatedMs < silenceMs - pingIntervalMs * 3 / 2;
             if (scheduling.hasReached(Math.max(verdictMs, silentSinceMs + timeoutMs)) && hasHeardAnother) {
                 reconciler.append(suspicion.withStatus(Endpoint.Status.SILENT));
+                // A refutation would have been read by now. One that still overtakes the verdict costs a session.
+                remover.startRemovals(id);
                 LOGGER.info("Worker {} has sent no ping for {} ms, and has not refuted the suspicion", id, silenceMs);
             }
         }

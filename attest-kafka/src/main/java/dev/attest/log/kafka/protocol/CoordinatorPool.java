@@ -1,11 +1,11 @@
 package dev.attest.log.kafka.protocol;
 
-import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import dev.attest.log.fence.TransactionCoordinator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.attest.log.fence.TransactionCoordinator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /**
  * Gives concurrent operations on transactional IDs separate connections. A broker serves the requests of a connection in
@@ -37,7 +37,11 @@ public final class CoordinatorPool {
         int index = acquireConnection();
         return operation
                 .apply(new KafkaTransactionCoordinator(
-                        loop, findRoute(transactionalId), FIRST_CONNECTION_INDEX + index, transactionalId, transactionTimeoutMs))
+                        loop,
+                        findRoute(transactionalId),
+                        FIRST_CONNECTION_INDEX + index,
+                        transactionalId,
+                        transactionTimeoutMs))
                 .whenComplete((result, error) -> releaseConnection(index));
     }
 
@@ -45,7 +49,8 @@ public final class CoordinatorPool {
         if (routes.size() > MAX_ROUTE_COUNT) {
             routes.remove(routes.keySet().iterator().next());
         }
-        return routes.computeIfAbsent(transactionalId, id -> new CoordinatorRoute(loop, CoordinatorType.TRANSACTION, id));
+        return routes.computeIfAbsent(
+                transactionalId, id -> new CoordinatorRoute(loop, CoordinatorType.TRANSACTION, id));
     }
 
     private synchronized int acquireConnection() {

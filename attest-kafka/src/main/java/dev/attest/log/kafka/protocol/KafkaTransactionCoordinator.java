@@ -15,7 +15,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeTransactionsRequest;
 import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,11 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
 
     /** {@code transactionTimeoutMs} is any value that the brokers accept. */
     KafkaTransactionCoordinator(
-            RequestLoop loop, Route coordinator, int connectionIndex, String transactionalId, int transactionTimeoutMs) {
+            RequestLoop loop,
+            Route coordinator,
+            int connectionIndex,
+            String transactionalId,
+            int transactionTimeoutMs) {
         this.loop = loop;
         this.transactionalId = transactionalId;
         this.transactionTimeoutMs = transactionTimeoutMs;
@@ -58,7 +62,12 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
                 .setProducerEpoch((short) expected.epoch())
                 .setCommitted(false);
         boolean isTransactionV2Enabled = expected.epoch() != Short.MAX_VALUE;
-        return loop.execute(route, writePolicy, new EndTxnRequest.Builder(request, isTransactionV2Enabled));
+        return loop.call(
+                        route,
+                        writePolicy,
+                        new EndTxnRequest.Builder(request, isTransactionV2Enabled),
+                        KafkaTransactionCoordinator::readConflict)
+                .thenAccept(Errors::maybeThrow);
     }
 
     @Override
@@ -87,6 +96,15 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
     @Override
     public long getNowMs() {
         return BrokerConnections.getNowMs();
+    }
+
+    /** Returns the error of a lost race for the abort, which must not cost a new lookup, and throws any other. */
+    private static Errors readConflict(AbstractResponse response) {
+        Errors error = ((EndTxnResponse) response).error();
+        if (error != Errors.CONCURRENT_TRANSACTIONS && error != Errors.PRODUCER_FENCED) {
+            error.maybeThrow();
+        }
+        return error;
     }
 
     private static Description readDescription(AbstractResponse response) {

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka.protocol;
 
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TransactionWriter.Timings;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
