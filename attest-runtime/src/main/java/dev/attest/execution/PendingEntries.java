@@ -3,10 +3,11 @@ package dev.attest.execution;
 import dev.attest.store.KeyValueBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingEntries extends RecordTransaction.Participant implements KeyValueBuffer {
     /** Marks a deletion, by identity. */
     private static final byte[] TOMBSTONE = new byte[0];
+
+    private static final Comparator<Map.Entry<byte[], byte[]>> KEY_ORDER =
+            Map.Entry.comparingByKey(Arrays::compareUnsigned);
 
     private final KeyValueBuffer store;
     private final RecordTransaction transaction;
@@ -50,16 +54,16 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         byte[] start = from;
         while (entries.size() < limit && (to == null || Arrays.compareUnsigned(start, to) < 0)) {
             List<Map.Entry<byte[], byte[]>> page = scanStore(start, to, limit);
-            boolean isLastPage = page.size() < limit;
-            byte[] end =
-                    isLastPage ? to : Scans.getSuccessor(page.get(limit - 1).getKey());
-            entries.addAll(overlay(page, end == null ? writes.tailMap(start) : writes.subMap(start, end)));
-            if (isLastPage || end == null) {
+            byte[] pageEnd = page.size() < limit
+                    ? null
+                    : Scans.getSuccessor(page.get(limit - 1).getKey());
+            overlayWrites(page, start, pageEnd == null ? to : pageEnd, entries);
+            if (pageEnd == null) {
                 break;
             }
-            start = end;
+            start = pageEnd;
         }
-        return entries.subList(0, Math.min(limit, entries.size()));
+        return entries.size() > limit ? entries.subList(0, limit) : entries;
     }
 
     @Override
@@ -137,15 +141,27 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         }
     }
 
-    private static List<Map.Entry<byte[], byte[]>> overlay(
-            List<Map.Entry<byte[], byte[]>> page, SortedMap<byte[], byte[]> pending) {
-        if (pending.isEmpty()) {
-            return page;
+    /** Appends {@code page}, which has all stored entries from {@code start} up to {@code end}, with the writes in that range. */
+    private void overlayWrites(
+            List<Map.Entry<byte[], byte[]>> page,
+            byte[] start,
+            byte @Nullable [] end,
+            List<Map.Entry<byte[], byte[]>> output) {
+        int index = 0;
+        for (Map.Entry<byte[], byte[]> write = writes.ceilingEntry(start);
+                write != null && (end == null || Arrays.compareUnsigned(write.getKey(), end) < 0);
+                write = writes.higherEntry(write.getKey())) {
+            int position = Collections.binarySearch(page, write, KEY_ORDER);
+            while (index < (position < 0 ? ~position : position)) {
+                output.add(page.get(index++));
+            }
+            index += position < 0 ? 0 : 1;
+            if (write.getValue() != TOMBSTONE) {
+                output.add(write);
+            }
         }
-        SortedMap<byte[], byte[]> merged = new TreeMap<>(pending);
-        page.forEach(entry -> merged.putIfAbsent(entry.getKey(), entry.getValue()));
-        return merged.entrySet().stream()
-                .filter(entry -> entry.getValue() != TOMBSTONE)
-                .toList();
+        while (index < page.size()) {
+            output.add(page.get(index++));
+        }
     }
 }

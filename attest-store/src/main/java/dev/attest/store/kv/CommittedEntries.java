@@ -10,9 +10,9 @@ import dev.attest.store.table.JobContext;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,41 +38,45 @@ final class CommittedEntries implements KeyValueReader {
     private long flushedEnd = log.getTail();
     private long frozenEnd = flushedEnd;
     private long committedEnd = flushedEnd;
-    private KeyOrder order = new KeyOrder(log, flushedEnd);
+    private KeyOrder order;
     private long accountedBytes;
 
     CommittedEntries(TableContext context, FileSystem fileSystem, long seed) {
         index = new VersionIndex(log, seed);
+        order = new KeyOrder(log, index, flushedEnd);
         runs = new RunList(context, fileSystem);
         memory = context.cacheMemory();
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        long address = findCommittedVersion(key);
+        long address = selectCommittedVersion(findLatestVersion(key));
         return address >= log.getHead() ? log.copyValue(address) : runs.findValue(key, Entries.hashKey(key));
     }
 
     @Override
     public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
-        return openCursor(from).collectEntries(to, limit);
+        return openCursor(from, to, this::selectCommittedVersion).collectEntries(to, limit);
     }
 
     /** Returns all committed entries. Other reads do not move the cursor; it is valid until the entries or runs change. */
     EntryCursor openIndependentCursor() {
-        List<EntryCursor> cursors = new ArrayList<>(order.openCursors(Bytes.EMPTY, this::findCommittedVersion));
-        cursors.add(RunList.mergeRuns(runs.copyRuns()));
-        return new MergingCursor(cursors);
+        return new MergingCursor(List.of(
+                order.openCursor(Bytes.EMPTY, null, this::selectCommittedVersion), RunList.mergeRuns(runs.copyRuns())));
     }
 
     /** Returns the committed entries from {@code from} on. Valid until the next read of this store. */
     EntryCursor openCursor(byte[] from) {
-        return runs.openCursor(order.openCursors(from, this::findCommittedVersion), from);
+        return openCursor(from, null, this::selectCommittedVersion);
     }
 
-    /** Returns the entries from {@code from} on, seen through the uncommitted layers. */
-    EntryCursor openLatestCursor(byte[] from) {
-        return runs.openCursor(order.openCursors(from, this::findLatestVersion), from);
+    /** Returns the entries from {@code from} on, seen through the uncommitted layers. Those from {@code to} on are undefined. */
+    EntryCursor openLatestCursor(byte[] from, byte @Nullable [] to) {
+        return openCursor(from, to, LongUnaryOperator.identity());
+    }
+
+    private EntryCursor openCursor(byte[] from, byte @Nullable [] to, LongUnaryOperator versionSelector) {
+        return runs.openCursor(order.openCursor(from, to, versionSelector), from);
     }
 
     /** Applies encoded entries. No uncommitted layer is open. */
@@ -120,7 +124,7 @@ final class CommittedEntries implements KeyValueReader {
             }
         }
         log.truncate(start);
-        order = new KeyOrder(log, flushedEnd);
+        order = new KeyOrder(log, index, flushedEnd);
     }
 
     long getMemtableBytes() {
@@ -132,7 +136,7 @@ final class CommittedEntries implements KeyValueReader {
         EntryCursor cursor = openCursor(Bytes.EMPTY);
         if (cursor.advance()) {
             ByteWriter entry = new ByteWriter(64);
-            Entries.writeEntry(entry, cursor.getKey(), cursor.getValue());
+            cursor.writeEntry(entry);
             applyEntries(new ByteReader(entry.toByteArray()));
         }
     }
@@ -163,7 +167,7 @@ final class CommittedEntries implements KeyValueReader {
                     runs.insertRun(0, output);
                 }
                 flushedEnd = frozenEnd;
-                order = new KeyOrder(log, flushedEnd);
+                order = new KeyOrder(log, index, flushedEnd);
                 onInstall.run();
             }
         };
@@ -190,8 +194,8 @@ final class CommittedEntries implements KeyValueReader {
     }
 
     /** Returns an address below the head if only the runs have the committed version. */
-    private long findCommittedVersion(byte[] key) {
-        long address = findLatestVersion(key);
+    private long selectCommittedVersion(long latest) {
+        long address = latest;
         while (address >= committedEnd && !log.hasFlag(address, VersionLog.CLEAN)) {
             address = log.getPrevious(address);
         }

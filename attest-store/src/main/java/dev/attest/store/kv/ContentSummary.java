@@ -35,10 +35,8 @@ final class ContentSummary {
 
     /** Adds the current entry of {@code cursor}, unless it is a tombstone. */
     void addEntry(EntryCursor cursor) {
-        byte[] key = cursor.getKey();
-        byte[] value = cursor.getValue();
-        if (value != null) {
-            addEntry(key.length + value.length, Entries.computeDigest(Entries.hashKey(key), value, 0, value.length), 1);
+        if (!cursor.isTombstone()) {
+            addEntry(cursor.getContentLength(), cursor.computeDigest(), 1);
         }
     }
 

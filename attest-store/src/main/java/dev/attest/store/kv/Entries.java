@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +13,6 @@ final class Entries {
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private Entries() {}
-
-    static void writeEntry(ByteWriter output, byte[] key, byte @Nullable [] value) {
-        writeLengths(output, key.length, value == null ? -1 : value.length);
-        output.writeBytes(key, 0, key.length);
-        if (value != null) {
-            output.writeBytes(value, 0, value.length);
-        }
-    }
 
     static void writeLengths(ByteWriter output, int keyLength, int valueLength) {
         output.writeVarLong(keyLength);
@@ -39,7 +32,7 @@ final class Entries {
             int keyLength = entries.readVarInt();
             int valueTag = entries.readVarInt();
             int keyStart = entries.skip(keyLength);
-            if (Arrays.compareUnsigned(entries.getArray(), keyStart, keyStart + keyLength, key, 0, key.length) >= 0) {
+            if (compareKeys(entries.getArray(), keyStart, keyStart + keyLength, key, 0, key.length) >= 0) {
                 break;
             }
             entries.skip(Math.max(0, valueTag - 1));
@@ -47,6 +40,24 @@ final class Entries {
         }
         entries.setRange(position, end);
         return position;
+    }
+
+    /** Has the sign of {@link Arrays#compareUnsigned}, whose call costs more than comparing a short key word by word. */
+    static int compareKeys(byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {
+        int lastOffset = Math.min(leftEnd - leftStart, rightEnd - rightStart) - Long.BYTES;
+        if (lastOffset < 0) {
+            return Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
+        }
+        for (int offset = 0; ; offset = Math.min(lastOffset, offset + Long.BYTES)) {
+            long leftWord = Bytes.getLong(left, leftStart + offset);
+            long rightWord = Bytes.getLong(right, rightStart + offset);
+            if (leftWord != rightWord) {
+                return Long.compareUnsigned(Long.reverseBytes(leftWord), Long.reverseBytes(rightWord));
+            }
+            if (offset == lastOffset) {
+                return (leftEnd - leftStart) - (rightEnd - rightStart);
+            }
+        }
     }
 
     static long hashKey(byte[] key) {

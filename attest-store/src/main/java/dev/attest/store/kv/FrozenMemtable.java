@@ -4,19 +4,30 @@ import java.util.BitSet;
 
 /** The committed versions between two addresses, as a flush sees them on its own thread. */
 record FrozenMemtable(VersionLog log, long start, long end) {
+    /** The number of versions whose cache misses overlap. */
+    private static final int BATCH_SIZE = 32;
+
     /** Returns the last change of each key. Omits the deletion of a key that the runs do not hold. */
     EntryCursor openCursor() {
         long[] addresses = KeySorter.sortVersions(log, selectVersions());
         return new EntryCursor() {
             private int index;
 
+            @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
+            private int loadedSum;
+
             @Override
             boolean advance() {
                 if (index == addresses.length) {
                     return false;
                 }
-                long address = addresses[index++];
-                return setEntry(log.copyKey(address), log.copyValue(address));
+                if (index % BATCH_SIZE == 0) {
+                    for (int ahead = index; ahead < Math.min(addresses.length, index + BATCH_SIZE); ahead++) {
+                        loadedSum += log.loadVersionStart(addresses[ahead]);
+                    }
+                }
+                log.verifyVersion(addresses[index]);
+                return setEntry(log, addresses[index++]);
             }
         };
     }

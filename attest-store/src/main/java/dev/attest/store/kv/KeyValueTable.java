@@ -348,7 +348,7 @@ public final class KeyValueTable implements Table {
                         @Override
                         boolean advance() {
                             jobContext.checkCancelled();
-                            return entries.advance() && setEntry(entries.getKey(), entries.getValue());
+                            return entries.advance() && setEntry(entries);
                         }
                     },
                     expected);

@@ -1,44 +1,52 @@
 package dev.attest.store.kv;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /** Merges cursors; for equal keys, the earliest in the list wins. */
 final class MergingCursor extends EntryCursor {
-    private record Source(EntryCursor cursor, int rank) implements Comparable<Source> {
-        @Override
-        public int compareTo(Source other) {
-            int order = Arrays.compareUnsigned(cursor.getKey(), other.cursor.getKey());
-            return order != 0 ? order : Integer.compare(rank, other.rank);
-        }
-    }
+    private final EntryCursor[] sources;
 
-    private final PriorityQueue<Source> queue = new PriorityQueue<>();
+    /** The indexes of the sources that have an entry, by descending key. No two of those keys are equal. */
+    private final int[] order;
+
+    private int orderSize;
+    private int currentIndex = -1;
 
     MergingCursor(List<EntryCursor> newestFirst) {
-        for (int rank = 0; rank < newestFirst.size(); rank++) {
-            enqueueNext(new Source(newestFirst.get(rank), rank));
+        sources = newestFirst.toArray(new EntryCursor[0]);
+        order = new int[sources.length];
+        for (int index = 0; index < sources.length; index++) {
+            advanceSource(index);
         }
     }
 
     @Override
     boolean advance() {
-        Source source = queue.poll();
-        if (source == null) {
-            return false;
+        if (currentIndex >= 0) {
+            advanceSource(currentIndex);
         }
-        setEntry(source.cursor().getKey(), source.cursor().getValue());
-        enqueueNext(source);
-        while (!queue.isEmpty() && Arrays.equals(queue.element().cursor().getKey(), getKey())) {
-            enqueueNext(queue.remove());
-        }
-        return true;
+        currentIndex = orderSize == 0 ? -1 : order[--orderSize];
+        return currentIndex >= 0 && setEntry(sources[currentIndex]);
     }
 
-    private void enqueueNext(Source source) {
-        if (source.cursor().advance()) {
-            queue.add(source);
+    /** Inserts the next entry of a source into the order. Of two sources with equal keys, the older one moves on. */
+    private void advanceSource(int index) {
+        while (sources[index].advance()) {
+            int position = orderSize;
+            int comparison = 1;
+            while (position > 0 && (comparison = sources[index].compareKey(sources[order[position - 1]])) > 0) {
+                position--;
+            }
+            if (comparison != 0) {
+                for (int moved = orderSize++; moved > position; moved--) {
+                    order[moved] = order[moved - 1];
+                }
+                order[position] = index;
+                return;
+            }
+            int equalIndex = order[position - 1];
+            order[position - 1] = Math.min(index, equalIndex);
+            index = Math.max(index, equalIndex);
         }
     }
 }

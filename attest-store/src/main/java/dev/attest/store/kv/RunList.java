@@ -98,7 +98,7 @@ final class RunList {
     byte @Nullable [] findValue(byte[] key, long keyHash) {
         for (RunReader reader : readers) {
             if (reader.findEntry(key, keyHash)) {
-                return reader.getValue();
+                return reader.copyValue();
             }
         }
         return null;
@@ -138,8 +138,9 @@ final class RunList {
     }
 
     /** Returns the entries from {@code from} on, below those of {@code overlay}. Valid until the next read of this list. */
-    EntryCursor openCursor(List<EntryCursor> overlay, byte[] from) {
-        List<EntryCursor> cursors = new ArrayList<>(overlay);
+    EntryCursor openCursor(EntryCursor overlay, byte[] from) {
+        List<EntryCursor> cursors = new ArrayList<>(readers.size() + 1);
+        cursors.add(overlay);
         for (RunReader reader : readers) {
             cursors.add(reader.seek(from));
         }

@@ -46,8 +46,8 @@ final class RunReader extends EntryCursor {
         RunReader entry = new RunReader(run, () -> 0, null).seek(Bytes.EMPTY);
         RunReader lookup = new RunReader(run, () -> 0, null);
         while (entry.advance()) {
-            if (!lookup.findEntry(entry.getKey(), Entries.hashKey(entry.getKey()))
-                    || !Arrays.equals(lookup.getValue(), entry.getValue())) {
+            if (!lookup.findEntry(entry.copyKey(), entry.hashKey())
+                    || !Arrays.equals(lookup.copyValue(), entry.copyValue())) {
                 throw new CorruptionException("an entry in page %d of %s contradicts the index or filter"
                         .formatted(entry.pageIndex, run.getFile().getReference().getFileName()));
             }
@@ -64,7 +64,7 @@ final class RunReader extends EntryCursor {
             return false;
         }
         seekInPage(key);
-        return chunk.getRemaining() > 0 && advance() && Arrays.equals(getKey(), key);
+        return chunk.getRemaining() > 0 && advance() && compareKey(key) == 0;
     }
 
     /**
@@ -112,7 +112,9 @@ final class RunReader extends EntryCursor {
         }
         int keyLength = chunk.readVarInt();
         int valueTag = chunk.readVarInt();
-        return setEntry(chunk.readBytes(keyLength), Entries.readValue(chunk, valueTag));
+        int keyStart = chunk.skip(keyLength);
+        chunk.skip(Math.max(0, valueTag - 1));
+        return setEntry(chunk.getArray(), keyStart, keyLength, valueTag - 1);
     }
 
     private Run.Page selectPage(int index) {

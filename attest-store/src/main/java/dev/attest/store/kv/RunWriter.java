@@ -37,11 +37,11 @@ final class RunWriter {
             boolean hasLabel) {
         RunWriter writer = null;
         while (entries.advance()) {
-            if (hasOlderRuns || entries.getValue() != null) {
+            if (hasOlderRuns || !entries.isTombstone()) {
                 if (writer == null) {
                     writer = new RunWriter(context.createFile());
                 }
-                writer.addEntry(entries.getKey(), entries.getValue());
+                writer.addEntry(entries);
             } else {
                 context.checkCancelled();
             }
@@ -49,9 +49,9 @@ final class RunWriter {
         return writer == null ? null : writer.finish(transition, hasLabel);
     }
 
-    private void addEntry(byte[] key, byte @Nullable [] value) {
+    private void addEntry(EntryCursor entry) {
         buffer.truncate(0);
-        Entries.writeEntry(buffer, key, value);
+        entry.writeEntry(buffer);
         if (chunkStart >= 0
                 && (buffer.getLength() > file.getBlockRemaining()
                         || file.getBlockRemaining() == BlockFile.PAYLOAD_BYTES)) {
@@ -65,14 +65,14 @@ final class RunWriter {
         }
         if (chunkStart < 0) {
             chunkStart = file.getPosition();
-            chunkKey = key;
+            chunkKey = entry.copyKey();
         }
         if (pageKeyCount == 0) {
-            pageKey = key;
+            pageKey = chunkKey;
         } else if (pageKeyCount == keyHashes.length) {
             keyHashes = Arrays.copyOf(keyHashes, 2 * pageKeyCount);
         }
-        keyHashes[pageKeyCount++] = Entries.hashKey(key);
+        keyHashes[pageKeyCount++] = entry.hashKey();
         file.write(buffer);
     }
 

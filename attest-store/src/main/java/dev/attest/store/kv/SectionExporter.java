@@ -31,8 +31,8 @@ final class SectionExporter implements SectionCursor {
         }
         ByteWriter entries = new ByteWriter(256);
         for (; hasEntry && entries.getLength() < targetBytes; hasEntry = cursor.advance()) {
-            if (cursor.getValue() != null) {
-                Entries.writeEntry(entries, cursor.getKey(), cursor.getValue());
+            if (!cursor.isTombstone()) {
+                cursor.writeEntry(entries);
                 exported.content.addEntry(cursor);
             }
         }

@@ -127,16 +127,15 @@ final class SweepState {
         }
         ContentSummary swept = active.swept();
         long targetBytes = swept.byteCount + Math.max(SWEEP_RATE * newBytes, slackBytes / 16);
-        EntryCursor cursor = entries.openLatestCursor(active.cursor());
+        EntryCursor cursor = entries.openLatestCursor(active.cursor(), null);
         while (cursor.advance()) {
-            byte[] key = cursor.getKey();
             if (swept.byteCount >= targetBytes) {
-                active = new ActiveSweep(active.start(), key, swept);
+                active = new ActiveSweep(active.start(), cursor.copyKey(), swept);
                 return;
             }
-            if (cursor.getValue() != null) {
+            if (!cursor.isTombstone()) {
                 swept.addEntry(cursor);
-                Entries.writeEntry(output, key, cursor.getValue());
+                cursor.writeEntry(output);
             }
         }
         if (!isSweepLocal && swept.computeHash() != content.computeHash()) {

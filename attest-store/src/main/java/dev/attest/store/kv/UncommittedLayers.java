@@ -75,7 +75,7 @@ final class UncommittedLayers implements KeyValueBuffer {
             return List.of();
         }
         List<Map.Entry<byte[], byte[]>> entries =
-                committed.openLatestCursor(start).collectEntries(to, limit);
+                committed.openLatestCursor(start, to).collectEntries(to, limit);
         if (!startsInEmptyRange) {
             emptyFrom = from.clone();
         }

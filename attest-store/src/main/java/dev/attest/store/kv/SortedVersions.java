@@ -1,0 +1,132 @@
+package dev.attest.store.kv;
+
+import dev.attest.store.io.Bytes;
+import java.util.Arrays;
+
+/**
+ * Versions with distinct keys, in key order. Each has a <em>digit</em>: the 8 bytes after the prefix that all keys share. A
+ * search therefore reads a key from the log, which is a cache miss, only if its digit is equal.
+ */
+final class SortedVersions {
+    private final VersionLog log;
+
+    /** Pairs of a digit and an address. */
+    private long[] pairs;
+
+    private int size;
+    private int prefixLength;
+
+    SortedVersions(VersionLog log, int capacity) {
+        this.log = log;
+        pairs = new long[2 * capacity];
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    long getAddress(int index) {
+        return pairs[2 * index + 1];
+    }
+
+    /** Returns the number of keys below the one from {@code start} to {@code end} in {@code array}. */
+    int countKeysBelow(byte[] array, int start, int end) {
+        if (prefixLength > 0) {
+            int firstStart = VersionLog.getKeyStart(getAddress(0));
+            int comparison = Entries.compareKeys(
+                    log.getSegment(getAddress(0)),
+                    firstStart,
+                    firstStart + prefixLength,
+                    array,
+                    start,
+                    Math.min(end, start + prefixLength));
+            if (comparison != 0) {
+                return comparison < 0 ? size : 0;
+            }
+        }
+        long digit = readDigit(array, start + prefixLength, end);
+        int low = 0;
+        int high = size;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (pairs[2 * middle] == digit
+                    ? log.compareKey(getAddress(middle), array, start, end) < 0
+                    : pairs[2 * middle] < digit) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    boolean hasKeyAt(int index, byte[] array, int start, int end) {
+        return pairs[2 * index] == readDigit(array, start + prefixLength, end)
+                && log.hasKey(getAddress(index), array, start, end - start);
+    }
+
+    void insertVersion(int index, long address) {
+        if (2 * size == pairs.length) {
+            pairs = Arrays.copyOf(pairs, 4 * size + 2);
+        }
+        System.arraycopy(pairs, 2 * index, pairs, 2 * index + 2, 2 * (size++ - index));
+        pairs[2 * index + 1] = address;
+        if (index == 0 || index == size - 1) {
+            updatePrefix();
+        }
+        updateDigit(index);
+    }
+
+    /** Removes and returns the versions from {@code index} on. */
+    SortedVersions splitAt(int index) {
+        SortedVersions upper = new SortedVersions(log, size);
+        System.arraycopy(pairs, 2 * index, upper.pairs, 0, 2 * (size - index));
+        upper.size = size - index;
+        upper.prefixLength = prefixLength;
+        size = index;
+        updatePrefix();
+        upper.updatePrefix();
+        return upper;
+    }
+
+    private void updatePrefix() {
+        long first = getAddress(0);
+        long last = getAddress(size - 1);
+        int sharedLength = size == 1
+                ? 0
+                : Arrays.mismatch(
+                        log.getSegment(first),
+                        VersionLog.getKeyStart(first),
+                        log.getValueStart(first),
+                        log.getSegment(last),
+                        VersionLog.getKeyStart(last),
+                        log.getValueStart(last));
+        if (sharedLength != prefixLength) {
+            log.verifyVersion(first);
+            log.verifyVersion(last);
+            prefixLength = sharedLength;
+            for (int index = 0; index < size; index++) {
+                updateDigit(index);
+            }
+        }
+    }
+
+    private void updateDigit(int index) {
+        long address = getAddress(index);
+        pairs[2 * index] = readDigit(
+                log.getSegment(address), VersionLog.getKeyStart(address) + prefixLength, log.getValueStart(address));
+    }
+
+    /** Returns up to 8 bytes, padded with zeros, as a number whose signed order is their unsigned order. */
+    private static long readDigit(byte[] array, int start, int end) {
+        long digit = 0;
+        if (end - start >= Long.BYTES) {
+            digit = Long.reverseBytes(Bytes.getLong(array, start));
+        } else {
+            for (int index = start; index < end; index++) {
+                digit |= (array[index] & 0xFFL) << (56 - 8 * (index - start));
+            }
+        }
+        return digit ^ Long.MIN_VALUE;
+    }
+}
