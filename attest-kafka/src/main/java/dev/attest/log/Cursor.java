@@ -67,6 +67,9 @@ public interface Cursor extends AutoCloseable {
     /** A hint that each new record is needed at once from now on, even if that costs a request per record. */
     default void expediteFetches() {}
 
+    /** A hint that new records are not needed until {@code intervalMs} after the last batch. It replaces an earlier one. */
+    default void setPollIntervalMs(long intervalMs) {}
+
     @Override
     void close();
 }

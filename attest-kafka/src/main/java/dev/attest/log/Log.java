@@ -69,6 +69,14 @@ public interface Log extends AutoCloseable {
     CompletableFuture<LogDescription> describeTopics(List<String> topics);
 
     /**
+     * Describes the topics of {@code previous} again, at a cost that does not depend on their partition counts. Leaders and
+     * replicas can be those of {@code previous}.
+     */
+    default CompletableFuture<LogDescription> refreshDescription(LogDescription previous) {
+        return describeTopics(List.copyOf(previous.topics().keySet()));
+    }
+
+    /**
      * Returns whether {@code topic} has more than {@code partitionCount} partitions. Unlike {@link #describeTopics}, it
      * sees every partition that a producer could know of when the call began.
      */
@@ -84,6 +92,11 @@ public interface Log extends AutoCloseable {
 
     /** Copies input offsets to the application's consumer group, for lag tools. Best effort; never read back. */
     void publishOffsets(Map<TopicPartition, Long> offsets);
+
+    /** Returns the traffic so far, by the role of the client. */
+    default Map<String, Traffic> getTraffic() {
+        return Map.of();
+    }
 
     /** Also closes all readers and writers. */
     @Override

@@ -27,6 +27,10 @@ public record LogDescription(String clusterId, SortedMap<String, Topic> topics) 
             this(id, leaders, leaders.stream().map(List::of).toList(), maxRecordBytes, false, Long.MAX_VALUE);
         }
 
+        public Topic withPartitionsOf(Topic other) {
+            return new Topic(id, other.leaders, other.replicas, maxRecordBytes, requiresKey, maxTimestampLeadMs);
+        }
+
         public int getPartitionCount() {
             return leaders.size();
         }

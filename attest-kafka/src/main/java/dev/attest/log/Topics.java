@@ -48,6 +48,11 @@ public record Topics(
         return new TopicPartition(applicationId + "-heartbeat", 0);
     }
 
+    /** Returns the size of a new heartbeat topic. The partitions after the first carry notifications of control records. */
+    public static int countHeartbeatPartitions(int taskCount) {
+        return 1 + Math.min(taskCount / 32, 128);
+    }
+
     public String getTransactionalId(UUID producerId) {
         return applicationId + "-" + producerId;
     }

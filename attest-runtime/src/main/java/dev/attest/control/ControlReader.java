@@ -11,6 +11,7 @@ import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /** Follows the control topic, and continues at its position after a failure. One thread calls {@link #poll}; the view is thread-safe. */
 public final class ControlReader implements ControlView, AutoCloseable {
+    /** How long {@link #expediteReads} lasts. */
+    static final long EXPEDITED_MS = 1_000;
+
     /** Below the topic's {@code delete.retention.ms}: a reader that was idle for longer can miss tombstones. */
     private static final long RELOAD_AFTER_MS = 600_000;
 
@@ -40,6 +44,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
     private int lostPositionCount;
     private long reopenAtMs;
     private long lastBatchMs;
+    private volatile long expeditedUntilMs = Long.MIN_VALUE;
 
     public ControlReader(Log log, TopicPartition partition, Scheduling scheduling) {
         this.log = log;
@@ -57,7 +62,36 @@ public final class ControlReader implements ControlView, AutoCloseable {
 
     /** Makes {@link #isCaughtUp} false until the reader has passed the log end as of now. */
     public void requestEnd() {
+        expediteReads();
         endRequest = new Request<>("find the end of " + partition, scheduling, () -> log.getOffsets(partition));
+    }
+
+    @Override
+    public void expediteReads() {
+        long nowMs = scheduling.getNowMs();
+        boolean wasExpedited = nowMs < expeditedUntilMs;
+        expeditedUntilMs = nowMs + EXPEDITED_MS;
+        if (!wasExpedited) {
+            scheduling.wake();
+        }
+    }
+
+    /** Lets new records arrive up to {@code intervalMs} late, unless reads are expedited. Called in every step. */
+    void setPollIntervalMs(long intervalMs) {
+        if (cursor != null) {
+            cursor.setPollIntervalMs(scheduling.getNowMs() < expeditedUntilMs ? 0 : intervalMs);
+        }
+    }
+
+    /** Returns the standbys of the tasks of {@code owner}. Thread-safe. */
+    List<WorkerId> listSuccessors(WorkerId owner) {
+        List<WorkerId> successors = new ArrayList<>();
+        for (TaskControl task : visible.getTasks()) {
+            if (task.placement() != null && task.isOwner(owner)) {
+                successors.addAll(task.placement().value().standbys());
+            }
+        }
+        return successors;
     }
 
     public boolean isCaughtUp() {

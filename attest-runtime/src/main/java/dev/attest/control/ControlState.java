@@ -10,6 +10,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -266,6 +267,10 @@ public final class ControlState implements ControlView {
     /** Returns why a live record could not be read, or null. Such a record can be a claim. */
     public @Nullable String getReadError() {
         return readError;
+    }
+
+    Collection<TaskControl> getTasks() {
+        return tasks.values();
     }
 
     /** Returns the partitions that have had a record, in ascending order. */

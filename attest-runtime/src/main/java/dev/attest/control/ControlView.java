@@ -37,6 +37,9 @@ public interface ControlView {
         return true;
     }
 
+    /** A hint that the next records are needed at once; see {@link ControlNotifier}. */
+    default void expediteReads() {}
+
     default Endpoints getEndpoints() {
         return new Endpoints();
     }

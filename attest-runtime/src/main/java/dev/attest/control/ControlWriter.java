@@ -3,11 +3,22 @@ package dev.attest.control;
 import dev.attest.log.Log;
 import dev.attest.store.FeatureLevel;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
-/** Appends to the control topic. Thread-safe. */
-public record ControlWriter(Log log, TopicPartition partition, Supplier<FeatureLevel> featureLevel) {
+/**
+ * Appends to the control topic. Thread-safe.
+ *
+ * @param onAppend is called with each record whose append, or that of its tombstone, has started
+ */
+public record ControlWriter(
+        Log log, TopicPartition partition, Supplier<FeatureLevel> featureLevel, Consumer<ControlRecord> onAppend) {
+    public ControlWriter(Log log, TopicPartition partition, Supplier<FeatureLevel> featureLevel) {
+        this(log, partition, featureLevel, record -> {});
+    }
+
     /** Creates a writer for a tool, which writes no placement and no beacon. */
     public ControlWriter(Log log, TopicPartition partition) {
         this(log, partition, () -> FeatureLevel.LEVEL_1);
@@ -16,11 +27,17 @@ public record ControlWriter(Log log, TopicPartition partition, Supplier<FeatureL
     /** Appends {@code record} once and returns its offset. */
     public CompletableFuture<Long> append(ControlRecord record) {
         FeatureLevel level = featureLevel.get();
-        return log.append(partition, ControlCodec.encodeKey(record, level), ControlCodec.encodeValue(record, level));
+        return appendValue(record, level, ControlCodec.encodeValue(record, level));
     }
 
     /** Appends the tombstone of {@code record}. */
     public CompletableFuture<Long> appendTombstone(ControlRecord record) {
-        return log.append(partition, ControlCodec.encodeKey(record, featureLevel.get()), null);
+        return appendValue(record, featureLevel.get(), null);
+    }
+
+    private CompletableFuture<Long> appendValue(ControlRecord record, FeatureLevel level, byte @Nullable [] value) {
+        CompletableFuture<Long> offset = log.append(partition, ControlCodec.encodeKey(record, level), value);
+        onAppend.accept(record);
+        return offset;
     }
 }

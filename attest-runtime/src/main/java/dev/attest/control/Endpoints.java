@@ -90,12 +90,6 @@ public final class Endpoints {
         return hasStatus(worker, Endpoint.Status.LISTENING) || hasStatus(worker, Endpoint.Status.SUSPECTED);
     }
 
-    /** Returns whether the process has a working peer network and accepts verdicts from it. */
-    public boolean isWatched(WorkerId worker) {
-        Endpoint record = records.get(worker);
-        return record != null && record.timeoutMs() > 0 && record.unreachable().isEmpty();
-    }
-
     /** Returns how often the process has been declared dead for its silence. */
     public int getVerdictCount(WorkerId worker) {
         return verdictCounts.getOrDefault(worker, 0);

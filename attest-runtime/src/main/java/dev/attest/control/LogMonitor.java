@@ -49,6 +49,7 @@ public final class LogMonitor implements AutoCloseable {
     private CompletableFuture<?> heartbeatTopicCreation = CompletableFuture.completedFuture(null);
     private long startedTicket;
     private long lastCheckMs;
+    private boolean areLeadersDue;
 
     public LogMonitor(
             Log log,
@@ -176,6 +177,7 @@ public final class LogMonitor implements AutoCloseable {
         if (scheduling.hasReached(lastCheckMs + (fault == null ? intervalMs : RECHECK_INTERVAL_MS))) {
             lastCheckMs = scheduling.getNowMs();
             requestedTicket.incrementAndGet();
+            areLeadersDue = true;
             if (settingsRequest == null) {
                 settingsRequest = new Request<>("check the Kafka settings", scheduling, log::findUnsafeSettings);
             }
@@ -185,10 +187,14 @@ public final class LogMonitor implements AutoCloseable {
     private void startRequestedCheck() {
         if (topicsRequest == null && startedTicket < requestedTicket.get()) {
             startedTicket = requestedTicket.get();
+            LogDescription previous = areLeadersDue ? null : description;
+            areLeadersDue = false;
             topicsRequest = new Request<>(
                     "describe the topics",
                     scheduling,
-                    () -> log.describeTopics(program.getTopics().listAll()));
+                    () -> previous == null
+                            ? log.describeTopics(program.getTopics().listAll())
+                            : log.refreshDescription(previous));
         }
     }
 

@@ -27,6 +27,10 @@ public final class Roster {
         return List.copyOf(members.values());
     }
 
+    public int getMemberCount() {
+        return members.size();
+    }
+
     @Nullable
     Member findMember(WorkerId worker) {
         return members.get(worker);

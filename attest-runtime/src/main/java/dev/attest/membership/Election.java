@@ -113,6 +113,10 @@ public final class Election {
                         || context.control().getTask(partition).isStandby(context.worker()));
     }
 
+    public int getWorkerCount() {
+        return latest.workerCount();
+    }
+
     private boolean isCoordinator() {
         return latest.succession().indexOf(context.worker()) == 0;
     }

@@ -91,8 +91,7 @@ public final class HeartbeatSender {
         wasLeaving = report.isLeaving();
         // A worker that cannot read the control topic cannot take a task, so that counts as a stall.
         send(nowMs, details, Math.max(report.stalledMs(), election.getOverdueMs(nowMs)));
-        // It grows gradually, because the coordinator can learn of the longer interval later.
-        intervalMs = Math.min(maxIntervalMs, intervalMs + MIN_INTERVAL_MS);
+        intervalMs = maxIntervalMs;
         return Clock.computeNextTickMs(nowMs, intervalMs) - nowMs;
     }
 

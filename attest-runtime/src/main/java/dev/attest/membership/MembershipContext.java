@@ -1,5 +1,6 @@
 package dev.attest.membership;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.Endpoints;
 import dev.attest.control.WorkerId;
@@ -70,13 +71,14 @@ public record MembershipContext(
         return ownership.control();
     }
 
-    /** Returns the interval of {@code worker}'s heartbeats. In a large cluster it is longer for a worker that peers watch. */
+    /** Returns the interval of {@code worker}'s heartbeats. In a large cluster it is longer, unless the peer network is blocked. */
     long getHeartbeatIntervalMs(WorkerId worker) {
         Endpoints endpoints = control().getEndpoints();
         long sharedMs = Math.min(
                 timing().maxHeartbeatIntervalMs(), endpoints.getRecordCount() * 1_000L / timing().maxHeartbeatRate());
-        return sharedMs > settings.heartbeatIntervalMs() && endpoints.isWatched(worker)
-                ? sharedMs
-                : settings.heartbeatIntervalMs();
+        ControlRecord.Endpoint record = endpoints.findRecord(worker);
+        return Math.max(
+                settings.heartbeatIntervalMs(),
+                record == null || record.unreachable().isEmpty() ? sharedMs : 0);
     }
 }

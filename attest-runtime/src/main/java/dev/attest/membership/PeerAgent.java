@@ -145,7 +145,11 @@ public final class PeerAgent {
 
         @Override
         public @Nullable WorkerId findWorker(String fingerprint) {
-            return control.getEndpoints().findWorker(fingerprint);
+            WorkerId known = control.getEndpoints().findWorker(fingerprint);
+            if (known == null) {
+                control.expediteReads();
+            }
+            return known;
         }
     }
 }

@@ -28,14 +28,15 @@ final class BrokerCost {
     private record Swap(Entry entry, Node partner, @Nullable Entry counterpart) {}
 
     private final TargetDraft draft;
+    private final SearchBudget budget;
 
     private final int maxGroupCount;
     private final double meanUtilization;
     private boolean mayTransfer;
-    private int visitCount;
 
     private BrokerCost(TargetDraft draft) {
         this.draft = draft;
+        budget = draft.startStage();
 
         List<Node> nodes = draft.available;
         maxGroupCount = (draft.groups.size() - 1) / Math.max(1, nodes.size()) + 2;
@@ -72,7 +73,7 @@ final class BrokerCost {
         List<Group> groups = new ArrayList<>(node.countsByGroup.keySet());
         groups.sort(Comparator.comparingInt(node::countTasks));
         Swap swap = null;
-        for (int i = 0; swap == null && i < groups.size() - 1 && visitCount < draft.settings.maxVisitCount(); i++) {
+        for (int i = 0; swap == null && i < groups.size() - 1 && !budget.isExhausted(); i++) {
             swap = findBestSwap(node, groups.get(i));
         }
         return swap;
@@ -115,7 +116,7 @@ final class BrokerCost {
     /** Returns the worker's cost after it has lost a task of {@code removed} and gained one of {@code added}. */
     private long computeCost(Node node, @Nullable Group removed, @Nullable Group added) {
         int[] counts = new int[node.countsByGroup.size() + 1];
-        visitCount += counts.length / 2;
+        budget.addVisits(counts.length / 2);
         int index = 0;
         counts[index++] = added != null && node.countTasks(added) == 0 ? 1 : 0;
         for (Group group : node.countsByGroup.keySet()) {
@@ -141,7 +142,7 @@ final class BrokerCost {
         }
         for (Entry entry : listMovableTasks(node, given, partner)) {
             for (Entry counterpart : counterparts) {
-                visitCount++;
+                budget.addVisits(1);
                 double movedLoad = entry.task.weight() - (counterpart == null ? 0 : counterpart.task.weight());
                 if (computeImbalance(node, -movedLoad) + computeImbalance(partner, movedLoad) <= imbalance) {
                     return new Swap(entry, partner, counterpart);
@@ -153,7 +154,7 @@ final class BrokerCost {
 
     /** Lists first the tasks of which {@code receiver} has a copy, then those whose replicas suit it better. */
     private List<Entry> listMovableTasks(Node donor, Group group, Node receiver) {
-        visitCount += donor.owned.size();
+        budget.addVisits(donor.owned.size());
         return donor.owned.stream()
                 .filter(entry -> entry.group == group && draft.canMove(entry, receiver))
                 .filter(entry -> mayTransfer || draft.isSmall(entry) || draft.hasCopy(entry, receiver))

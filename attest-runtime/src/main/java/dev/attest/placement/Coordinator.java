@@ -2,6 +2,7 @@ package dev.attest.placement;
 
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.TaskControl;
+import dev.attest.control.WorkerId;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
 import dev.attest.placement.ClusterView.Startup;
@@ -10,6 +11,8 @@ import dev.attest.placement.WorkerView.Status;
 import dev.attest.runtime.Clock;
 import dev.attest.task.CopyReport;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,27 +80,41 @@ final class Coordinator {
         List<List<WorkerView>> targets = isPlanDue
                         || cluster.tasks.stream()
                                 .anyMatch(task -> task.control().placement() == null)
-                ? TargetPlanner.computeTargets(cluster, selectScope(nowMs), planCount++, PlannerSettings.DEFAULT)
+                ? TargetPlanner.computeTargets(
+                        cluster,
+                        selectScope(nowMs),
+                        planCount++,
+                        PlannerSettings.DEFAULT,
+                        context.clock()::getMonotonicMs)
                 : TargetPlanner.readTargets(cluster);
         List<Placement> placements =
                 MoveReconciler.computePlacements(cluster, targets, isPlanDue && !hasBrokerFailed(nowMs), limits);
-        placements.forEach(placement -> writePlacement(placement, nowMs));
-        // A pass costs time in proportion to the tasks; this interval keeps it to a small share of a core.
+        writePlacements(placements, nowMs);
+        // A pass costs time in proportion to the tasks; this interval keeps it to a third of a core at most.
         boolean isIdleAndAlone = cluster.workers.size() == 1 && placements.isEmpty();
-        nextReconcileMs = nowMs + (5L + context.taskCount() / 40) * (isIdleAndAlone ? SOLE_WORKER_INTERVAL_FACTOR : 1);
+        nextReconcileMs = nowMs
+                + Math.max(
+                        3 * (context.clock().getMonotonicMs() - nowMs),
+                        (5L + context.taskCount() / 40) * (isIdleAndAlone ? SOLE_WORKER_INTERVAL_FACTOR : 1));
         return (reconciledChangeCount == countChanges() ? nextPlanMs : nextReconcileMs) - nowMs;
     }
 
-    private void writePlacement(Placement planned, long nowMs) {
-        TaskControl task = writer.getTask(planned.partition());
-        Placement placement = remover.startRemovals(planned, task, nowMs);
-        if (placement == null) {
-            return;
+    private void writePlacements(List<Placement> placements, long nowMs) {
+        Map<Integer, WorkerId> newOwners = new TreeMap<>();
+        for (Placement planned : placements) {
+            TaskControl task = writer.getTask(planned.partition());
+            Placement placement = remover.startRemovals(planned, task, nowMs);
+            if (placement == null) {
+                continue;
+            }
+            if (!writer.write(placement)) {
+                reconciledChangeCount = -1;
+            } else if (placement.owner() != null && !task.isOwner(placement.owner())) {
+                newOwners.put(placement.partition(), placement.owner());
+            }
         }
-        if (!writer.write(placement)) {
-            reconciledChangeCount = -1;
-        } else if (placement.owner() != null && !task.isOwner(placement.owner())) {
-            LOGGER.info("Placing task {} on worker {}", placement.partition(), placement.owner());
+        if (!newOwners.isEmpty()) {
+            LOGGER.info("Placing tasks on workers: {}", newOwners);
         }
     }
 
@@ -120,7 +137,11 @@ final class Coordinator {
                 .toList();
         ClusterView cluster = new ClusterView(workers, actual.tasks, actual.standbyCount, Startup.COMPLETE);
         var unused = MoveReconciler.computePlacements(
-                cluster, TargetPlanner.computeTargets(cluster, Scope.REPAIR, 0, PlannerSettings.DEFAULT), true, limits);
+                cluster,
+                TargetPlanner.computeTargets(
+                        cluster, Scope.REPAIR, 0, PlannerSettings.DEFAULT, context.clock()::getMonotonicMs),
+                true,
+                limits);
         warmUpTaskCount *= WARM_UP_GROWTH;
         nextPlanMs = nowMs + PLAN_INTERVAL_MS;
     }

@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadCost {
     private final TargetDraft draft;
-
-    private int visitCount;
+    private final SearchBudget budget;
 
     private LoadCost(TargetDraft draft) {
         this.draft = draft;
+        budget = draft.startStage();
     }
 
     /** Moves tasks to new workers, and to all others if {@code mayOptimize}. */
@@ -37,19 +37,19 @@ final class LoadCost {
                         || Math.max(node.worker.copies().size(), node.owned.size()) + 1 <= draft.getTaskShare(node)
                         || node.owned.isEmpty())
                 .toList();
-        LoadCost cost = new LoadCost(draft);
-        if (!cost.listReceivers(receivers, entry -> draft.isSmall(entry) ? 0 : draft.settings.transferCost())
+        if (!listReceivers(draft, receivers, entry -> draft.isSmall(entry) ? 0 : draft.settings.transferCost())
                 .isEmpty()) {
-            cost.fillReceivers(cost.listReceivers(receivers, entry -> 0));
+            List<Node> withRoom = listReceivers(draft, receivers, entry -> 0);
+            new LoadCost(draft).fillReceivers(withRoom);
         }
     }
 
     /** Returns those of {@code nodes} that have room for some task, in O(tasks) for each distinct thread count. */
-    private List<Node> listReceivers(List<Node> nodes, ToDoubleFunction<Entry> extraGain) {
+    private static List<Node> listReceivers(TargetDraft draft, List<Node> nodes, ToDoubleFunction<Entry> extraGain) {
         Map<Integer, Double> maxLoads = new HashMap<>();
         Function<Integer, Double> computeMaxLoad = threadCount -> draft.entries.stream()
                 .filter(Entry::isMovable)
-                .mapToDouble(entry -> computeMaxReceiverLoad(entry, threadCount, extraGain.applyAsDouble(entry)))
+                .mapToDouble(entry -> computeMaxReceiverLoad(draft, entry, threadCount, extraGain.applyAsDouble(entry)))
                 .max()
                 .orElse(-1);
         return nodes.stream()
@@ -57,14 +57,14 @@ final class LoadCost {
                 .toList();
     }
 
-    private double computeMaxReceiverLoad(Entry entry, int threadCount, double extraGain) {
+    private static double computeMaxReceiverLoad(TargetDraft draft, Entry entry, int threadCount, double extraGain) {
         return (1 - draft.settings.minGain() - extraGain) * entry.getOwner().getUtilization(0) * threadCount
                 - entry.task.weight();
     }
 
     private void fillReceivers(List<Node> receivers) {
         List<Node> remaining = new ArrayList<>(receivers);
-        while (!remaining.isEmpty() && visitCount < draft.settings.maxVisitCount()) {
+        while (!remaining.isEmpty() && !budget.isExhausted()) {
             Node receiver = Collections.min(remaining, Comparator.comparingDouble(node -> node.getUtilization(0)));
             Entry entry = selectTask(receiver);
             if (entry == null) {
@@ -114,8 +114,8 @@ final class LoadCost {
     }
 
     private boolean isGain(Entry entry, Node receiver) {
-        visitCount++;
+        budget.addVisits(1);
         return draft.canMove(entry, receiver)
-                && receiver.load <= computeMaxReceiverLoad(entry, receiver.worker.threadCount(), 0);
+                && receiver.load <= computeMaxReceiverLoad(draft, entry, receiver.worker.threadCount(), 0);
     }
 }

@@ -1,36 +1,67 @@
 package dev.attest.placement;
 
+import dev.attest.control.TailReader;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Election;
-import dev.attest.membership.HeartbeatReader;
+import dev.attest.membership.Heartbeat;
 import dev.attest.membership.HeartbeatSender;
 import dev.attest.membership.Member;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
 import dev.attest.runtime.Actor;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.UnsupportedFormatException;
 import dev.attest.task.PhaseName;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends this worker's heartbeats, and acts as coordinator or as its backup when it is one. */
 public final class PlacementActor implements Actor, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PlacementActor.class);
+
     /** The state of a worker that reads heartbeats: the coordinator, a backup, a candidate, or one that awaits a handover. */
     private final class Observer {
         final Membership membership = new Membership(context, sender.getStartMs());
         final LoadTracker loads = new LoadTracker(context.taskCount());
 
         final Coordinator coordinator = new Coordinator(context, membership, loads);
-        final HeartbeatReader reader = new HeartbeatReader(context, sender::requestDetails);
+        final TailReader reader = new TailReader(
+                context.log(), context.topics().getHeartbeat(), context.scheduling(), sender::requestDetails);
+        boolean hasLoggedUnreadable;
+
+        /** Skips a probe of the broker's clock, and a sender below the feature level, which can run no task. */
+        void readHeartbeat(ConsumerRecord<byte[], byte[]> record, long nowMs) {
+            byte[] value = record.value();
+            if (value == null
+                    || (value.length > 0
+                            && value[0] < context.control().getFeatureLevel().getNumber())) {
+                return;
+            }
+            try {
+                Heartbeat heartbeat = Heartbeat.decode(value);
+                membership.onHeartbeat(heartbeat, nowMs);
+                loads.onHeartbeat(heartbeat);
+            } catch (CorruptionException | UnsupportedFormatException e) {
+                if (!hasLoggedUnreadable) {
+                    LOGGER.warn(
+                            "Skipping unreadable heartbeats, the first at offset {}: {}",
+                            record.offset(),
+                            e.getMessage());
+                    hasLoggedUnreadable = true;
+                }
+            }
+        }
 
         long step(long nowMs) {
 
-            boolean hasBacklog = reader.read(heartbeat -> {
-                membership.onHeartbeat(heartbeat, nowMs);
-                loads.onHeartbeat(heartbeat);
-            });
+            context.control().expediteReads();
+            boolean hasBacklog = reader.read(record -> readHeartbeat(record, nowMs));
             membership.applyEndReports(nowMs);
             if (hasBacklog) {
                 return 0;
@@ -96,6 +127,11 @@ public final class PlacementActor implements Actor, AutoCloseable {
                         .map(Member::getId)
                         .collect(Collectors.toSet())
                 : null;
+    }
+
+    /** Returns the number of live workers, as of the last leader heartbeat. */
+    public int getWorkerCount() {
+        return election.getWorkerCount();
     }
 
     /** Returns the number of tasks without a caught-up standby, or -1 unless this worker is the coordinator. Thread-safe. */

@@ -9,7 +9,8 @@ package dev.attest.placement;
  * @param minGroupedShare the share of a worker's tasks on its main brokers below which large copies are built to regroup
  * @param minSpread a failed worker's tasks go to about this many workers at least
  * @param standbyTolerance the fraction by which a worker's standbys may exceed its share
- * @param maxVisitCount the candidates that one stage may examine in one plan, which runs between two heartbeats
+ * @param maxVisitCount the candidates that one stage may examine in one plan
+ * @param maxStageMs the time that it may take
  */
 record PlannerSettings(
         double minGain,
@@ -18,6 +19,7 @@ record PlannerSettings(
         double minGroupedShare,
         int minSpread,
         double standbyTolerance,
-        int maxVisitCount) {
-    static final PlannerSettings DEFAULT = new PlannerSettings(0.1, 0.05, 8L << 20, 0.75, 4, 0.15, 100_000);
+        int maxVisitCount,
+        long maxStageMs) {
+    static final PlannerSettings DEFAULT = new PlannerSettings(0.1, 0.05, 8L << 20, 0.75, 4, 0.15, 100_000, 50);
 }

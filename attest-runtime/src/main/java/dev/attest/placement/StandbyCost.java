@@ -20,14 +20,15 @@ final class StandbyCost {
     private static final int CANNOT_BUILD = 8;
 
     private final TargetDraft draft;
+    private final SearchBudget budget;
     private final ClusterView cluster;
     private final boolean hasZones;
     private final int spread;
     private double lowestUtilization = -1;
-    private int visitCount;
 
     StandbyCost(TargetDraft draft) {
         this.draft = draft;
+        budget = draft.startStage();
         cluster = draft.cluster;
         hasZones = cluster.candidates.stream().map(WorkerView::zone).distinct().count() > 1;
         spread = Math.max(1, Math.min(draft.settings.minSpread() * cluster.standbyCount, draft.candidates.size() - 1));
@@ -132,10 +133,10 @@ final class StandbyCost {
     }
 
     private @Nullable Node findBest(Entry entry, List<Node> nodes, Predicate<Node> condition) {
-        if (visitCount >= draft.settings.maxVisitCount()) {
+        if (budget.isExhausted()) {
             return null;
         }
-        visitCount += nodes.size();
+        budget.addVisits(nodes.size());
         return nodes.stream()
                 .filter(node -> isEligible(entry, node) && condition.test(node))
                 .min(Comparator.<Node>comparingInt(node -> computePenalty(entry, node))

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The target that {@link TargetPlanner} edits, with the totals from which its cost is computed. */
 final class TargetDraft {
@@ -135,8 +136,10 @@ final class TargetDraft {
     private final Map<WorkerView, Node> nodes = new HashMap<>();
     private final double tasksPerThread;
     private final int sequence;
+    private final LongSupplier clockMs;
 
-    TargetDraft(ClusterView cluster, PlannerSettings settings, int sequence) {
+    TargetDraft(ClusterView cluster, PlannerSettings settings, int sequence, LongSupplier clockMs) {
+        this.clockMs = clockMs;
         this.cluster = cluster;
         this.settings = settings;
         this.sequence = sequence;
@@ -157,6 +160,10 @@ final class TargetDraft {
             group.entries.add(entry);
             entries.add(entry);
         }
+    }
+
+    SearchBudget startStage() {
+        return new SearchBudget(settings, clockMs);
     }
 
     Node getNode(WorkerView worker) {

@@ -9,10 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Computes where each task and its standbys should be. Equal inputs give equal outputs.
+ * Computes where each task and its standbys should be.  It keeps no state.
  *
  * <p>It edits the stored target to lower a lexicographic cost: missing copies and shared zones ({@link StandbyCost}), then
  * uneven load ({@link LoadCost}), then brokers per worker ({@link BrokerCost}). No edit raises an earlier term, so the
@@ -47,11 +48,11 @@ final class TargetPlanner {
 
     /** Returns the next target of each task. {@code sequence} counts the plans. */
     static List<List<WorkerView>> computeTargets(
-            ClusterView cluster, Scope scope, int sequence, PlannerSettings settings) {
+            ClusterView cluster, Scope scope, int sequence, PlannerSettings settings, LongSupplier clockMs) {
         if (!cluster.isComplete || cluster.candidates.isEmpty()) {
             return readTargets(cluster);
         }
-        TargetDraft draft = new TargetDraft(cluster, settings, sequence);
+        TargetDraft draft = new TargetDraft(cluster, settings, sequence, clockMs);
         new TargetPlanner(draft).lowerCost(scope);
         return draft.entries.stream()
                 .map(entry -> entry.getNodes().stream().map(node -> node.worker).toList())

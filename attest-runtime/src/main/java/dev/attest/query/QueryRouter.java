@@ -127,6 +127,7 @@ public final class QueryRouter implements AutoCloseable {
         }
 
         private void waitForRevocations() {
+            context.ownership().control().expediteReads();
             var unused = controlEnd.whenComplete((offset, failure) -> {
                 lastFailure = "this worker has not read the control topic to its end";
                 if (failure == null) {

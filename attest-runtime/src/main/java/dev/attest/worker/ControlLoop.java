@@ -1,9 +1,9 @@
 package dev.attest.worker;
 
 import dev.attest.changelog.CommittedInputSearch;
+import dev.attest.control.ControlNotifier;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Member;
-import dev.attest.control.ControlWriter;
 import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.RegistrationContext;
@@ -47,6 +47,7 @@ final class ControlLoop extends Loop {
     private static final long BALANCE_INTERVAL_MS = 5_000;
 
     private final ControlReader control;
+    private final ControlNotifier notifier;
     private final UpgradeCoordinator upgrades;
     private final TaskContext context;
     private final RandomGenerator random;
@@ -71,8 +72,8 @@ final class ControlLoop extends Loop {
         random = environment.random().split();
         control = new ControlReader(log, controlPartition, this);
         WorkerId worker = new WorkerId(environment.directory().getDirectoryId(), RandomIds.createId(random));
-        OwnershipContext ownership = new OwnershipContext(
-                worker, control, new ControlWriter(log, controlPartition, control::getFeatureLevel), new Fencer(log));
+        notifier = new ControlNotifier(log, program.getTopics(), worker, control, this);
+        OwnershipContext ownership = new OwnershipContext(worker, control, notifier.getWriter(), new Fencer(log));
         Definition definition =
                 Definition.create(program.getTopics(), program.getStores()).withPartitioner(program.getPartitioner());
         Member member = new Member(
@@ -201,6 +202,7 @@ final class ControlLoop extends Loop {
                 peerAgent.poll(placement::listLiveWorkers);
             }
             scheduleStep(placement.step());
+            notifier.poll(placement.getWorkerCount(), context.monitor().getDescription());
             if (context.monitor().getFault() == null) {
                 upgrades.poll(placement::listLiveWorkers);
             }
@@ -280,6 +282,7 @@ final class ControlLoop extends Loop {
                 placement.close();
             }
             context.monitor().close();
+            notifier.close();
             control.close();
             getTermination().complete(null);
         }

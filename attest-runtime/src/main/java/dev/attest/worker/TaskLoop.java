@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** One processing thread: steps its tasks in turn and commits them in one session. */
 final class TaskLoop extends Loop {
     private static final long OFFSET_PUBLISH_INTERVAL_MS = 1_000;
+
+    /** All workers publish their offsets to one partition. */
+    private static final long OFFSET_PUBLISH_MS_PER_WORKER = 5;
     /** Repairs a lost or expired copy of the offsets of idle tasks. */
     private static final long OFFSET_REPUBLISH_INTERVAL_MS = 15_000;
 
@@ -168,7 +171,11 @@ final class TaskLoop extends Loop {
         if (getNowMs() < nextPublishMs) {
             return;
         }
-        nextPublishMs = getNowMs() + OFFSET_PUBLISH_INTERVAL_MS;
+        nextPublishMs = getNowMs()
+                + Math.max(
+                        OFFSET_PUBLISH_INTERVAL_MS,
+                        OFFSET_PUBLISH_MS_PER_WORKER
+                                * context.ownership().control().getRoster().getMemberCount());
         Map<TopicPartition, Long> offsets = new HashMap<>();
         for (HostedTask hosted : tasks) {
             Task task = hosted.task;

@@ -128,7 +128,7 @@ final class ModelCluster {
                 Startup.COMPLETE);
         return MoveReconciler.computePlacements(
                 cluster,
-                TargetPlanner.computeTargets(cluster, scope, planCount, PlannerSettings.DEFAULT),
+                TargetPlanner.computeTargets(cluster, scope, planCount, PlannerSettings.DEFAULT, () -> 0),
                 scope != Scope.REPAIR,
                 limits);
     }

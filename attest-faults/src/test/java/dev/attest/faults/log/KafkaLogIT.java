@@ -8,6 +8,7 @@ import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
 import dev.attest.store.InputPosition;
@@ -15,13 +16,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,6 +93,66 @@ class KafkaLogIT extends LogContract {
                     .commit(List.of(), Collections.nCopies(2_000, record)));
 
             assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).hasSize(2_000);
+        }
+    }
+
+    @Test
+    void cursorWithPollIntervalSendsNoFetchUntilItIsLowered() {
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
+            Log log = fixture.openLog();
+            Cursor cursor = log.openReader(LogReader.Purpose.CONTROL)
+                    .openCursor(fixture.getInput(0), new InputPosition(0, -1), () -> {});
+            fixture.waitUntil(() -> cursor.getEndOffset() == 0);
+            cursor.setPollIntervalMs(3_600_000);
+            for (int count = 0; count < 50; count++) {
+                fixture.waitFor(log.append(fixture.getInput(0), null, new byte[1_000]));
+            }
+            assertThat(cursor.getEndOffset()).isLessThan(50);
+
+            cursor.setPollIntervalMs(0);
+            fixture.waitUntil(() -> cursor.getEndOffset() == 50);
+            assertThat(log.getTraffic().get("append").requestCount()).isGreaterThanOrEqualTo(50);
+            assertThat(log.getTraffic().get("append").sentBytes()).isBetween(50_000L, 100_000L);
+            assertThat(log.getTraffic().get("control").receivedBytes()).isBetween(50_000L, 100_000L);
+        }
+    }
+
+    @Test
+    void refreshOfLargeTopicIsSmallAndFindsEveryChange() throws Exception {
+        String name = "large-" + UUID.randomUUID();
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster);
+                Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+            Log log = fixture.openLog();
+            admin.createTopics(List.of(new NewTopic(name, 260, (short) 1)))
+                    .all()
+                    .get();
+            LogDescription first = fixture.waitFor(log.describeTopics(List.of(name)));
+            LogDescription.Topic topic = first.topics().get(name);
+            fixture.waitUntil(() -> {
+                long byteCount = log.getTraffic().get("request").receivedBytes();
+                return fixture.waitFor(log.refreshDescription(first)).equals(first)
+                        && log.getTraffic().get("request").receivedBytes() - byteCount < 4_000;
+            });
+            Function<LogDescription, LogDescription.Topic> refresh = previous ->
+                    fixture.waitFor(log.refreshDescription(previous)).topics().get(name);
+
+            LogDescription.Topic predecessor = new LogDescription.Topic(UUID.randomUUID(), topic.leaders(), 1);
+            assertThat(refresh.apply(new LogDescription("other", new TreeMap<>(Map.of(name, predecessor))))
+                            .id())
+                    .isEqualTo(topic.id());
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, name),
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("max.message.bytes", "5000"), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+            fixture.waitUntil(() -> refresh.apply(first).maxRecordBytes() < 5_000);
+            admin.createPartitions(Map.of(name, NewPartitions.increaseTo(263)))
+                    .all()
+                    .get();
+            fixture.waitUntil(() -> refresh.apply(first).getPartitionCount() == 263);
+            admin.deleteTopics(List.of(name)).all().get();
+            fixture.waitUntil(() -> refresh.apply(first) == null);
         }
     }
 

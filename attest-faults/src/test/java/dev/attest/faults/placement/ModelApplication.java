@@ -235,6 +235,15 @@ final class ModelApplication {
         return waitUntil(this::isRunning);
     }
 
+    /** Returns the virtual milliseconds until the tasks of {@code victim} run on other workers. */
+    long waitUntilReplaced(ModelWorker victim) {
+        List<Integer> partitions = listTasks(victim);
+        assertThat(partitions).isNotEmpty();
+        return waitUntil(() -> partitions.stream()
+                .allMatch(partition -> listLiveWorkers().stream()
+                        .anyMatch(worker -> worker != victim && worker.isRunning(partition))));
+    }
+
     long waitUntil(BooleanSupplier condition) {
         long startMs = scheduler.getMonotonicMs();
         while (!condition.getAsBoolean()) {

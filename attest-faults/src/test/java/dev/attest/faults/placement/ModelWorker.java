@@ -1,5 +1,6 @@
 package dev.attest.faults.placement;
 
+import dev.attest.control.ControlNotifier;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlWriter;
@@ -87,6 +88,8 @@ final class ModelWorker extends Loop {
 
     final ControlReader control;
     final ControlWriter writer;
+    private final ControlNotifier notifier;
+    private LogDescription description;
     private final SortedMap<Integer, Copy> copies = new TreeMap<>();
     private PlacementActor placement;
     private PeerAgent peerAgent;
@@ -105,7 +108,8 @@ final class ModelWorker extends Loop {
         log = application.cluster.connect();
         peers = new SimulatedPeerNetwork(scheduler, application.networks, Runnable::run);
         control = new ControlReader(log, ModelApplication.TOPICS.getControl(), this);
-        writer = new ControlWriter(log, ModelApplication.TOPICS.getControl(), control::getFeatureLevel);
+        notifier = new ControlNotifier(log, ModelApplication.TOPICS, id, control, this);
+        writer = notifier.getWriter();
         disk.keySet().forEach(partition -> copies.put(partition, new Copy()));
         setWakeup(() -> scheduleAt(scheduler.getMonotonicMs() + 1));
         wake();
@@ -170,7 +174,7 @@ final class ModelWorker extends Loop {
             return;
         }
         if (placement == null) {
-            LogDescription description = application.cluster.describeTopics(ModelApplication.TOPICS.listAll());
+            description = application.cluster.describeTopics(ModelApplication.TOPICS.listAll());
             MembershipContext context = new MembershipContext(
                     new OwnershipContext(id, control, writer, new Fencer(createFencingLog())),
                     settings,
@@ -195,6 +199,7 @@ final class ModelWorker extends Loop {
         lastAdvanceMs = getNowMs();
         long startNanos = THREADS.getCurrentThreadCpuTime();
         scheduleStep(placement.step());
+        notifier.poll(placement.getWorkerCount(), description);
         long stepNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
         cpuNanos += stepNanos;
         maxStepNanos = Math.max(maxStepNanos, stepNanos);

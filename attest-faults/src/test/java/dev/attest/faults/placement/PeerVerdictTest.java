@@ -15,14 +15,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PeerVerdictTest {
     private static final String SEEDS = "dev.attest.faults.placement.FailoverTest#listSeeds";
 
-    private static long waitUntilReplaced(ModelApplication application, ModelWorker victim) {
-        List<Integer> partitions = application.listTasks(victim);
-        assertThat(partitions).isNotEmpty();
-        return application.waitUntil(() -> partitions.stream()
-                .allMatch(partition -> application.listLiveWorkers().stream()
-                        .anyMatch(worker -> worker != victim && worker.isRunning(partition))));
-    }
-
     private static void pauseWorker(ModelApplication application, ModelWorker worker, long pauseMs) {
         worker.setPaused(true);
         application.scheduler.runFor(pauseMs);
@@ -36,7 +28,7 @@ class PeerVerdictTest {
         ModelApplication application = ModelApplication.startWithPeers(seed, 24, 2 + seed % 5, 1);
         ModelWorker victim = application.listSuccession().get(seed % 2);
         victim.cutPower();
-        assertThat(waitUntilReplaced(application, victim)).isBetween(250L, 350L);
+        assertThat(application.waitUntilReplaced(victim)).isBetween(250L, 350L);
         application.waitUntilRunning();
     }
 
@@ -50,7 +42,7 @@ class PeerVerdictTest {
         ModelWorker victim = application.findOrdinaryWorker();
         List<Integer> partitions = application.listTasks(victim);
         victim.kill();
-        assertThat(waitUntilReplaced(application, victim)).isLessThan(60);
+        assertThat(application.waitUntilReplaced(victim)).isLessThan(60);
         assertThat(application.placementCount).isZero();
 
         heartbeats.endOutage();
@@ -128,7 +120,7 @@ class PeerVerdictTest {
 
         application.scheduler.runFor(600_000);
         worker.setPaused(true);
-        assertThat(waitUntilReplaced(application, worker)).isLessThanOrEqualTo(350);
+        assertThat(application.waitUntilReplaced(worker)).isLessThanOrEqualTo(350);
     }
 
     @ParameterizedTest
@@ -138,7 +130,7 @@ class PeerVerdictTest {
         ModelWorker worker = application.findOrdinaryWorker();
         pauseWorker(application, worker, 3_000);
         worker.setPaused(true);
-        assertThat(waitUntilReplaced(application, worker)).isLessThanOrEqualTo(350);
+        assertThat(application.waitUntilReplaced(worker)).isLessThanOrEqualTo(350);
     }
 
     @ParameterizedTest

@@ -1,11 +1,16 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.LogReader;
+import dev.attest.log.Traffic;
+import dev.attest.log.kafka.protocol.TrafficCounter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -31,9 +36,24 @@ final class ClientSettings {
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
 
     private final KafkaConfig config;
+    private final Map<String, TrafficCounter> counters = new HashMap<>();
 
     ClientSettings(KafkaConfig config) {
         this.config = config;
+        Stream.concat(
+                        Stream.of("request", "append", "commit"),
+                        Stream.of(LogReader.Purpose.values()).map(ClientSettings::getRole))
+                .forEach(role -> counters.put(role, new TrafficCounter()));
+    }
+
+    private static String getRole(LogReader.Purpose purpose) {
+        return purpose.name().toLowerCase(Locale.ROOT);
+    }
+
+    Map<String, Traffic> getTraffic() {
+        Map<String, Traffic> traffic = new TreeMap<>();
+        counters.forEach((role, counter) -> traffic.put(role, counter.getTraffic()));
+        return traffic;
     }
 
     /** Returns the admin settings for a request loop. */
@@ -63,8 +83,7 @@ final class ClientSettings {
         };
         (purpose == LogReader.Purpose.INPUT ? defaults : required)
                 .putAll(Map.of("fetch.max.wait.ms", intervalMs, "fetch.min.bytes", 64 << 10));
-        return new ConsumerConfig(
-                merge(config.getConsumerSettings(), purpose.name().toLowerCase(Locale.ROOT), defaults, required));
+        return new ConsumerConfig(merge(config.getConsumerSettings(), getRole(purpose), defaults, required));
     }
 
     AbstractConfig createAppenderConfig() {
@@ -128,6 +147,7 @@ final class ClientSettings {
         settings.putAll(defaults);
         settings.putAll(overrides);
         settings.putAll(required);
+        settings.put(TrafficCounter.SETTING, Objects.requireNonNull(counters.get(role)));
         settings.put("client.id", settings.get("client.id") + "-" + role + "-" + CLIENT_COUNT.incrementAndGet());
         return settings;
     }

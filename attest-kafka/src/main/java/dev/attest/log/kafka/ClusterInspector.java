@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.LogDescription;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -29,6 +31,8 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -79,6 +83,42 @@ final class ClusterInspector {
                 .thenCompose(found -> retryCount == 0 || found.keySet().containsAll(names)
                         ? CompletableFuture.completedFuture(found)
                         : Futures.createDelay(100).thenCompose(unused -> describeTopics(names, retryCount - 1)));
+    }
+
+    /** Describes, of each topic, the last partition that {@code known} has and the next one, without their replicas. */
+    CompletableFuture<NavigableMap<String, TopicState>> describeLastPartitions(LogDescription known) {
+        var policy = new RequestLoop.Policy(0, loop.getDefaultPolicy().timeoutMs(), /* isRepeatable= */ false);
+        var settings = getSettings(List.copyOf(known.topics().keySet()));
+        Map<String, CompletableFuture<Optional<TopicState>>> states = new HashMap<>();
+        known.topics()
+                .forEach((name, topic) -> states.put(
+                        name,
+                        describeLastPartition(Route.ANY_BROKER, policy, name, topic.getPartitionCount())
+                                .thenCombine(
+                                        settings,
+                                        (description, all) -> Optional.ofNullable(all.get(name))
+                                                .map(values -> new TopicState(description, values)))));
+        return Futures.collectValues(states);
+    }
+
+    /** Describes partition {@code partitionCount - 1} and the next one, so the response is small for any topic. */
+    CompletableFuture<TopicDescription> describeLastPartition(
+            Route route, RequestLoop.Policy policy, String name, int partitionCount) {
+        var request = new DescribeTopicPartitionsRequestData()
+                .setTopics(List.of(new DescribeTopicPartitionsRequestData.TopicRequest().setName(name)))
+                .setResponsePartitionLimit(2)
+                .setCursor(new DescribeTopicPartitionsRequestData.Cursor()
+                        .setTopicName(name)
+                        .setPartitionIndex(partitionCount - 1));
+        return loop.call(route, policy, new DescribeTopicPartitionsRequest.Builder(request), response -> {
+            var topic =
+                    ((DescribeTopicPartitionsResponse) response).data().topics().find(name);
+            List<TopicPartitionInfo> partitions = topic.partitions().stream()
+                    .map(partition -> new TopicPartitionInfo(partition.partitionIndex(), null, List.of(), List.of()))
+                    .toList();
+            Errors.forCode(topic.errorCode()).maybeThrow();
+            return new TopicDescription(name, topic.isInternal(), partitions, null, topic.topicId());
+        });
     }
 
     private CompletableFuture<MetadataResponse> getMetadata(List<String> names) {

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 
 /** The partitions, replicas and settings of the topics that an application creates. */
@@ -55,16 +54,19 @@ final class InternalTopics {
     }
 
     NewTopic defineHeartbeatTopic() {
-        return defineSinglePartitionTopic(
-                topics.getHeartbeat(), Map.of("cleanup.policy", "delete", "retention.ms", "300000"));
+        return defineControlTopic(
+                topics.getHeartbeat().topic(),
+                Topics.countHeartbeatPartitions(taskCount),
+                Map.of("cleanup.policy", "delete", "retention.ms", "300000"));
     }
 
     List<NewTopic> listAll() {
         List<NewTopic> all = new ArrayList<>();
         // The broker's timestamps make these topics independent of the workers' clocks.
         all.add(defineTaskTopic(topics.getChangelog(), Map.of("message.timestamp.type", "LogAppendTime")));
-        all.add(defineSinglePartitionTopic(
-                topics.getControl(),
+        all.add(defineControlTopic(
+                topics.getControl().topic(),
+                1,
                 Map.of(
                         "cleanup.policy", "compact",
                         "delete.retention.ms", String.valueOf(TOMBSTONE_RETENTION_MS),
@@ -108,12 +110,12 @@ final class InternalTopics {
         return topic.configs(merged);
     }
 
-    private NewTopic defineSinglePartitionTopic(TopicPartition partition, Map<String, String> settings) {
+    private NewTopic defineControlTopic(String name, int partitionCount, Map<String, String> settings) {
         Map<String, String> merged = createSettings(Map.of("segment.ms", "60000"));
         merged.keySet().removeIf(key -> key.startsWith("remote.") || key.startsWith("local."));
         merged.put("message.timestamp.type", "LogAppendTime");
         merged.putAll(settings);
-        return new NewTopic(partition.topic(), 1, replicationFactor).configs(merged);
+        return new NewTopic(name, partitionCount, replicationFactor).configs(merged);
     }
 
     private Map<String, String> createSettings(Map<String, String> defaults) {

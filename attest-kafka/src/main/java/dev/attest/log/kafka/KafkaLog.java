@@ -10,6 +10,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.SessionIds;
 import dev.attest.log.Topics;
+import dev.attest.log.Traffic;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.kafka.marker.MarkerGuard;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -49,6 +51,9 @@ public final class KafkaLog implements Log {
     private static final int CONTROLLER_CONNECTION = 3;
     private static final long CREATION_TIMEOUT_MS = 2_000;
     private static final long CLOSE_TIMEOUT_MS = 500;
+
+    /** Describing this many partitions costs less than one request for each topic. */
+    private static final int SMALL_PARTITION_COUNT = 256;
 
     private final KafkaConfig config;
     private final Topics topics;
@@ -269,6 +274,31 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<LogDescription> refreshDescription(LogDescription previous) {
+        List<String> names = List.copyOf(previous.topics().keySet());
+        if (previous.topics().values().stream()
+                        .mapToInt(LogDescription.Topic::getPartitionCount)
+                        .sum()
+                <= SMALL_PARTITION_COUNT) {
+            return describeTopics(names);
+        }
+        return inspector
+                .getClusterId()
+                .thenCombine(
+                        inspector.describeLastPartitions(previous),
+                        (clusterId, lastPartitions) ->
+                                refreshSettings(previous, createDescription(clusterId, lastPartitions)))
+                .exceptionally(failure -> Optional.empty())
+                .thenCompose(refreshed ->
+                        refreshed.map(CompletableFuture::completedFuture).orElseGet(() -> describeTopics(names)));
+    }
+
+    @Override
+    public Map<String, Traffic> getTraffic() {
+        return settings.getTraffic();
+    }
+
+    @Override
     public CompletableFuture<List<String>> findUnsafeSettings() {
         return Futures.translateFailure(
                 "check the Kafka cluster",
@@ -352,6 +382,20 @@ public final class KafkaLog implements Log {
         T child = factory.get();
         children.add(child);
         return child;
+    }
+
+    /** Returns empty unless each topic of {@code previous} still has its ID, and ends with the same partition. */
+    private static Optional<LogDescription> refreshSettings(LogDescription previous, LogDescription lastPartitions) {
+        NavigableMap<String, LogDescription.Topic> refreshed = new TreeMap<>();
+        previous.topics().forEach((name, topic) -> {
+            LogDescription.Topic last = lastPartitions.topics().get(name);
+            if (last != null && last.id().equals(topic.id()) && last.getPartitionCount() == 1) {
+                refreshed.put(name, last.withPartitionsOf(topic));
+            }
+        });
+        return refreshed.size() == previous.topics().size()
+                ? Optional.of(new LogDescription(lastPartitions.clusterId(), refreshed))
+                : Optional.empty();
     }
 
     private LogDescription createDescription(String clusterId, NavigableMap<String, TopicState> states) {

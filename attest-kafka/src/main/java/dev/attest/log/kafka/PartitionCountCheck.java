@@ -9,12 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreatePartitionsResponse;
-import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
-import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -93,24 +90,9 @@ final class PartitionCountCheck {
                         .orElseThrow());
     }
 
-    /** Describes the last known partition and the one after it, so the response is small for any topic. */
     private CompletableFuture<Boolean> askBroker(Node broker, String topic, int partitionCount) {
-        var request = new DescribeTopicPartitionsRequestData()
-                .setTopics(List.of(new DescribeTopicPartitionsRequestData.TopicRequest().setName(topic)))
-                .setResponsePartitionLimit(2)
-                .setCursor(new DescribeTopicPartitionsRequestData.Cursor()
-                        .setTopicName(topic)
-                        .setPartitionIndex(partitionCount - 1));
-        return loop.call(
-                connections -> broker, policy, new DescribeTopicPartitionsRequest.Builder(request), response -> {
-                    response.errorCounts().keySet().forEach(Errors::maybeThrow);
-                    return ((DescribeTopicPartitionsResponse) response)
-                                    .data()
-                                    .topics()
-                                    .find(topic)
-                                    .partitions()
-                                    .size()
-                            > 1;
-                });
+        return new ClusterInspector(loop)
+                .describeLastPartition(connections -> broker, policy, topic, partitionCount)
+                .thenApply(description -> description.partitions().size() > 1);
     }
 }

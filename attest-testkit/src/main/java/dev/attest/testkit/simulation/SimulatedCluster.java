@@ -70,10 +70,12 @@ public final class SimulatedCluster {
     /** Creates the topics of an application with {@code taskCount} partitions, and its control and heartbeat topics. */
     public void createTopics(Topics applicationTopics, int taskCount, int maxRecordBytes) {
         for (String topic : applicationTopics.listAll()) {
-            boolean isSinglePartition =
-                    topic.equals(applicationTopics.getControl().topic())
-                            || topic.equals(applicationTopics.getHeartbeat().topic());
-            createTopic(topic, isSinglePartition ? 1 : taskCount, maxRecordBytes);
+            int partitionCount = topic.equals(applicationTopics.getControl().topic())
+                    ? 1
+                    : topic.equals(applicationTopics.getHeartbeat().topic())
+                            ? Topics.countHeartbeatPartitions(taskCount)
+                            : taskCount;
+            createTopic(topic, partitionCount, maxRecordBytes);
         }
     }
 

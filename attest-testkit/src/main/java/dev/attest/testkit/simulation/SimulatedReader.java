@@ -77,6 +77,8 @@ final class SimulatedReader implements LogReader {
         private long endOffset = -1;
         private long highWatermark = -1;
         private long unservedSinceMs = NEVER;
+        private long pollIntervalMs;
+        private long nextPollMs = Long.MIN_VALUE;
         private @Nullable CompletableFuture<Fetched> fetch;
         private @Nullable LogException failure;
         private boolean isClosed;
@@ -98,6 +100,15 @@ final class SimulatedReader implements LogReader {
             }
             startFetch();
             return batch;
+        }
+
+        @Override
+        public void setPollIntervalMs(long intervalMs) {
+            if (intervalMs < pollIntervalMs) {
+                nextPollMs = Long.MIN_VALUE;
+                startFetch();
+            }
+            pollIntervalMs = intervalMs;
         }
 
         /** Makes any later use of the records fail. */
@@ -156,9 +167,9 @@ final class SimulatedReader implements LogReader {
         }
 
         private void startFetch() {
-            boolean isDeferred =
-                    position.offset() == endOffset && cluster.getScheduler().getMonotonicMs() < deferralEndMs;
-            if (!isDeferred && fetch == null && failure == null && batches.size() < MAX_BUFFERED_BATCHES) {
+            boolean isDeferred = position.offset() == endOffset
+                    && cluster.getScheduler().getMonotonicMs() < Math.max(deferralEndMs, nextPollMs);
+            if (!isDeferred && !isClosed && fetch == null && failure == null && batches.size() < MAX_BUFFERED_BATCHES) {
                 fetch = connection.callAndWait(
                         new Route(Route.Kind.FETCH, partition),
                         this::serveFetch,
@@ -200,6 +211,10 @@ final class SimulatedReader implements LogReader {
             if (batch != null) {
                 batches.add(batch);
                 position = batch.next();
+            }
+            if (batch != null && pollIntervalMs > 0) {
+                nextPollMs = cluster.getScheduler().getMonotonicMs() + pollIntervalMs;
+                connection.scheduleInClient(pollIntervalMs, this::startFetch);
             }
             wakeup.run();
             startFetch();

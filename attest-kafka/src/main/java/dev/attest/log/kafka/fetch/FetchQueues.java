@@ -172,6 +172,7 @@ public final class FetchQueues {
         final PartitionState state = new PartitionState();
 
         volatile boolean isUrgent;
+        volatile long pollIntervalMs;
 
         private final Runnable wakeup;
         private final ArrayDeque<RecordDecoder.Source> queue = new ArrayDeque<>(2);
@@ -260,6 +261,15 @@ public final class FetchQueues {
         @Override
         public @Nullable Stall getStall() {
             return state.getStall(BrokerConnections.getNowMs());
+        }
+
+        @Override
+        public void setPollIntervalMs(long intervalMs) {
+            long previousMs = pollIntervalMs;
+            pollIntervalMs = intervalMs;
+            if (intervalMs < previousMs) {
+                wakeFetcher.run();
+            }
         }
 
         @Override

@@ -156,8 +156,9 @@ public final class Fetcher implements AutoCloseable {
             if (state.isInFlight) {
                 continue;
             }
-            if (nowMs < state.retryAtMs) {
-                deadlineMs = Math.min(deadlineMs, state.retryAtMs);
+            long dueMs = computeDueMs(demand);
+            if (nowMs < dueMs) {
+                deadlineMs = Math.min(deadlineMs, dueMs);
                 continue;
             }
             Node broker = selectBroker(demand, nowMs);
@@ -182,6 +183,14 @@ public final class Fetcher implements AutoCloseable {
                     broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, pacing, nowMs));
         }
         return deadlineMs;
+    }
+
+    private static long computeDueMs(Demand demand) {
+        QueueCursor cursor = demand.cursor();
+        long intervalMs = cursor.pollIntervalMs;
+        return intervalMs > 0 && demand.position().offset() == cursor.getEndOffset()
+                ? Math.max(cursor.state.retryAtMs, cursor.state.lastBatchMs + intervalMs)
+                : cursor.state.retryAtMs;
     }
 
     /** Returns null if the metadata has no usable leader. */

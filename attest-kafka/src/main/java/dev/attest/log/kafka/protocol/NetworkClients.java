@@ -18,6 +18,7 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.NetworkSend;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -43,6 +44,7 @@ final class NetworkClients {
 
     static Selector createSelector(AbstractConfig config, LogContext logContext) {
         ReceiveBuffers buffers = new ReceiveBuffers();
+        TrafficCounter traffic = TrafficCounter.fromConfig(config);
         return new Selector(
                 NetworkReceive.UNLIMITED,
                 config.getLong("connections.max.idle.ms"),
@@ -62,6 +64,15 @@ final class NetworkClients {
                 for (int count = 0; count < Math.min(MAX_EXTRA_POLL_COUNT, timeoutMs) && isOnlyReceiving(); count++) {
                     super.poll(1);
                 }
+                for (NetworkReceive response : completedReceives()) {
+                    traffic.addResponse(response.size());
+                }
+            }
+
+            @Override
+            public void send(NetworkSend request) {
+                traffic.addRequest(request.size());
+                super.send(request);
             }
 
             private boolean isOnlyReceiving() {
