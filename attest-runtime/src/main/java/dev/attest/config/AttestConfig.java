@@ -21,12 +21,14 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
 
 /** The validated, immutable configuration of one worker. {@code docs/configuration.md} lists the keys. */
 public final class AttestConfig implements KafkaConfig {
@@ -65,7 +67,7 @@ public final class AttestConfig implements KafkaConfig {
                     BOOTSTRAP_SERVERS,
                     LIST,
                     NO_DEFAULT_VALUE,
-                    ConfigDef.ValidList.anyNonDuplicateValues(false, false),
+                    AttestConfig::requireAddresses,
                     HIGH,
                     "Brokers to contact first, as host:port.")
             .define(
@@ -375,6 +377,12 @@ public final class AttestConfig implements KafkaConfig {
         if (values.getLong(timeoutKey) / 2 < values.getLong(intervalKey)) {
             throw new ConfigurationException("%s (%d) must be at least twice %s (%d)"
                     .formatted(timeoutKey, values.getLong(timeoutKey), intervalKey, values.getLong(intervalKey)));
+        }
+    }
+
+    private static void requireAddresses(String key, Object value) {
+        if (!(value instanceof List<?> addresses) || addresses.isEmpty() || addresses.contains("")) {
+            throw new ConfigException(key, value, "must be a list of one or more host:port");
         }
     }
 }

@@ -45,6 +45,9 @@ final class KafkaOverrides {
                         AttestConfig.BOOTSTRAP_SERVERS,
                         Objects.requireNonNull(settings.get(AttestConfig.BOOTSTRAP_SERVERS)));
             }
+            if (selected.containsKey("sasl.login.callback.handler.class")) {
+                addDefaultSaslClasses(scope, selected);
+            }
             settingsByScope.put(scope, Collections.unmodifiableMap(selected));
         }
     }
@@ -75,6 +78,15 @@ final class KafkaOverrides {
     /** Returns the settings under the user's keys, with secrets as {@link Password}, which prints as hidden. */
     Map<String, Object> redact() {
         return redacted;
+    }
+
+    /** Kafka's OAuth handler comes from the application's kafka-clients, so it cannot use the relocated defaults. */
+    private static void addDefaultSaslClasses(KafkaScope scope, Map<String, Object> settings) {
+        scope.getDefinition().defaultValues().forEach((key, value) -> {
+            if (key.startsWith("sasl.") && value instanceof Class) {
+                settings.putIfAbsent(key, value);
+            }
+        });
     }
 
     private Object parseValue(KafkaScope scope, String key, String name, Object value) {

@@ -1,10 +1,8 @@
 package dev.attest.cli.worker;
 
 import dev.attest.config.AttestConfig;
+import dev.attest.log.kafka.RelocatedClasses;
 import java.lang.invoke.MethodHandles;
-import java.util.List;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 
 /** Runs a worker's slowest class initializers on a spare core while the command line is parsed (journal/start-up.md). */
 public final class Preloader extends Thread {
@@ -22,7 +20,8 @@ public final class Preloader extends Thread {
     public void run() {
         try {
             // AttestConfig also starts the logger.
-            for (Class<?> type : List.of(AttestConfig.class, Errors.class, ApiKeys.class)) {
+            MethodHandles.publicLookup().ensureInitialized(AttestConfig.class);
+            for (Class<?> type : RelocatedClasses.SLOWEST) {
                 MethodHandles.publicLookup().ensureInitialized(type);
             }
         } catch (IllegalAccessException e) {

@@ -11,23 +11,29 @@ import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.proxy.ProxyRule;
 import dev.attest.log.Log;
 import dev.attest.log.TransactionWriter;
-import dev.attest.log.kafka.protocol.BrokerConnections;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,18 +134,27 @@ class LastEpochIT {
     private UUID createSession(int epoch) {
         UUID sessionId = UUID.randomUUID();
         var request = new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
-                .setTransactionalId(fixture.topics.getTransactionalId(sessionId))
-                .setTransactionTimeoutMs(60_000));
-        var config = new AdminClientConfig(
-                Map.of("bootstrap.servers", proxied.cluster().getBootstrapServers()));
-        try (BrokerConnections connections = new BrokerConnections(config, LogFixture.TIMEOUT_MS)) {
+                        .setTransactionalId(fixture.topics.getTransactionalId(sessionId))
+                        .setTransactionTimeoutMs(60_000))
+                .build((short) 5);
+        var header = new RequestHeader(request.apiKey(), request.version(), "test", 0);
+        byte[] requestBytes = Utils.toArray(request.serializeWithHeader(header));
+        String address = proxied.cluster().getBootstrapServers();
+        try (Socket socket = new Socket(Utils.getHost(address), Utils.getPort(address))) {
+            socket.setSoTimeout((int) LogFixture.TIMEOUT_MS);
+            var input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            var output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
             int currentEpoch = -1;
             while (currentEpoch < epoch) {
-                currentEpoch = ((InitProducerIdResponse) connections.call(0, request))
+                output.writeInt(requestBytes.length);
+                output.write(requestBytes);
+                output.flush();
+                ByteBuffer response = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+                currentEpoch = ((InitProducerIdResponse) AbstractResponse.parseResponse(response, header))
                         .data()
                         .producerEpoch();
             }
-        } catch (IOException | InterruptedException e) {
+        } catch (IOException e) {
             throw new IllegalStateException(e);
         }
         return sessionId;

@@ -1,5 +1,9 @@
 package dev.attest.faults.log;
 
+import static dev.attest.faults.log.SecuredBroker.LOGIN_MODULE;
+import static dev.attest.faults.log.SecuredBroker.PASSWORD;
+import static dev.attest.faults.log.SecuredBroker.SCRAM_MODULE;
+import static dev.attest.faults.log.SecuredBroker.createLogin;
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +14,6 @@ import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
-import dev.attest.harness.cluster.FreePorts;
 import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
@@ -28,9 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.ScramCredentialInfo;
-import org.apache.kafka.clients.admin.ScramMechanism;
-import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -52,10 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * plaintext listener, as a super user.
  */
 class SecuredBrokerIT {
-    private static final String PASSWORD = "test-password-" + UUID.randomUUID();
-    private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
-    private static final String SCRAM_MODULE = "org.apache.kafka.common.security.scram.ScramLoginModule required ";
-
+    private static SecuredBroker broker;
     private static Path directory;
     private static LocalCluster cluster;
     private static Map<String, Object> clientSettings;
@@ -63,61 +60,14 @@ class SecuredBrokerIT {
     @BeforeAll
     static void startCluster(@TempDir Path temporaryDirectory) {
         directory = temporaryDirectory;
-        String keyStore = directory.resolve("broker.p12").toString();
-        CommandResult.runCommand(
-                        "",
-                        List.of(
-                                Path.of(System.getProperty("java.home"), "bin", "keytool")
-                                        .toString(),
-                                "-genkeypair",
-                                "-keyalg",
-                                "EC",
-                                "-dname",
-                                "CN=broker",
-                                "-ext",
-                                "SAN=ip:127.0.0.1",
-                                "-keystore",
-                                keyStore,
-                                "-storepass",
-                                PASSWORD))
-                .requireExitCode(0);
-        String secureAddress = "127.0.0.1:" + FreePorts.choosePort();
-        String controllerAddress = "127.0.0.1:" + FreePorts.choosePort();
-        String listeners = "PLAINTEXT://127.0.0.1:{port},SASL_SSL://" + secureAddress;
-        cluster = LocalCluster.start(
+        broker = SecuredBroker.start(
                 directory,
-                1,
                 BrokerOptions.createForTests()
-                        .withProperty("listeners", listeners + ",CONTROLLER://" + controllerAddress)
-                        .withProperty("advertised.listeners", listeners)
-                        .withProperty(
-                                "listener.security.protocol.map",
-                                "PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT")
-                        .withProperty("controller.quorum.voters", "0@" + controllerAddress)
-                        .withProperty("ssl.keystore.location", keyStore)
-                        .withProperty("ssl.keystore.password", PASSWORD)
-                        .withProperty("sasl.enabled.mechanisms", "PLAIN,SCRAM-SHA-256")
-                        .withProperty("listener.name.sasl_ssl.scram-sha-256.sasl.jaas.config", SCRAM_MODULE + ";")
-                        .withProperty("connections.max.reauth.ms", "2000")
-                        .withProperty(
-                                "listener.name.sasl_ssl.plain.sasl.jaas.config",
-                                LOGIN_MODULE + "user_worker=\"" + PASSWORD + "\";")
                         .withProperty(
                                 "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
                         .withProperty("super.users", "User:ANONYMOUS"));
-        clientSettings = Map.of(
-                "bootstrap.servers",
-                secureAddress,
-                "security.protocol",
-                "SASL_SSL",
-                "ssl.truststore.location",
-                keyStore,
-                "ssl.truststore.password",
-                PASSWORD,
-                "sasl.mechanism",
-                "PLAIN",
-                "sasl.jaas.config",
-                createLogin(PASSWORD));
+        cluster = broker.cluster();
+        clientSettings = broker.clientSettings();
     }
 
     @AfterAll
@@ -165,7 +115,7 @@ class SecuredBrokerIT {
     @ParameterizedTest
     @ValueSource(strings = {"denied", "unauthenticated"})
     void workerRecoversByItselfAfterLosingAccessToEveryTopic(String fault) throws Exception {
-        setScramPassword(PASSWORD);
+        broker.setScramPassword(PASSWORD);
         Map<String, Object> settings = new HashMap<>(clientSettings);
         settings.put("sasl.mechanism", "SCRAM-SHA-256");
         settings.put("sasl.jaas.config", createLogin(PASSWORD).replace(LOGIN_MODULE, SCRAM_MODULE));
@@ -183,13 +133,13 @@ class SecuredBrokerIT {
                 if (fault.equals("denied")) {
                     createAcls(List.of(denial));
                 } else {
-                    setScramPassword("changed-" + PASSWORD);
+                    broker.setScramPassword("changed-" + PASSWORD);
                     await().atMost(Duration.ofMinutes(1))
                             .until(() -> worker.readLog().contains("uthentication"));
                 }
                 job.sendEvents(2_000);
                 Thread.sleep(4_000);
-                setScramPassword(PASSWORD);
+                broker.setScramPassword(PASSWORD);
                 getResult(cluster.getAdmin()
                         .deleteAcls(List.of(denial.toFilter()))
                         .all());
@@ -317,16 +267,5 @@ class SecuredBrokerIT {
                 "--input=" + job.getInputTopic(),
                 "--output=" + job.getOutputTopic(),
                 "--state-directory=" + job.getStateDirectory(0));
-    }
-
-    private static void setScramPassword(String password) {
-        var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
-        getResult(cluster.getAdmin()
-                .alterUserScramCredentials(List.of(new UserScramCredentialUpsertion("worker", credential, password)))
-                .all());
-    }
-
-    private static String createLogin(String password) {
-        return LOGIN_MODULE + "username=\"worker\" password=\"" + password + "\";";
     }
 }

@@ -1,6 +1,5 @@
 package dev.attest.faults.log;
 
-import dev.attest.log.kafka.protocol.TopicIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,7 +1,6 @@
 package dev.attest.faults.log;
 
 import dev.attest.faults.log.VirtualCluster.View;
-import dev.attest.log.kafka.protocol.TopicIndex;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
