@@ -14,5 +14,10 @@
       <groupId>dev.attest</groupId>
       <artifactId>attest-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
