@@ -1,4 +1,3 @@
-# UNTESTED: this example has not been applied to a Kubernetes cluster.
 # The image needs Java 17 or later, bash, and the distribution unpacked in /opt/attest.
 # The Secret "payments-config" holds worker.properties, with bootstrap.servers and any TLS or SASL settings.
 apiVersion: apps/v1
@@ -18,7 +17,14 @@ spec:
       labels: { app: payments }
     spec:
       terminationGracePeriodSeconds: 120
-      securityContext: { runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000 }
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 1000
+        fsGroup: 1000
+        # Otherwise each start first waits for a change of ownership of every state file.
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: topology.kubernetes.io/zone
@@ -56,7 +62,7 @@ spec:
               value: /var/lib/attest/cache
           ports:
             - { name: http, containerPort: 9404 }
-            # A NetworkPolicy must allow this port between the workers, and a service mesh must skip it.
+            # A service mesh must skip this port.
             - { name: peer, containerPort: 7400 }
           startupProbe:
             httpGet: { path: /live, port: http }
@@ -67,9 +73,13 @@ spec:
           readinessProbe:
             httpGet: { path: /ready, port: http }
           resources:
-            # The limit includes the page cache, which speeds up reads of state.
+            # For 1.6 billion IDs per worker, standbys included (docs/sizing.md). The worker sizes itself from the limit.
+            # There is no CPU limit: a throttled worker can miss the failure timeout.
             requests: { cpu: "1", memory: 4Gi }
             limits: { memory: 4Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: state, mountPath: /var/lib/attest }
             - { name: config, mountPath: /etc/attest, readOnly: true }
@@ -103,3 +113,21 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: { app: payments }
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: payments
+spec:
+  podSelector:
+    matchLabels: { app: payments }
+  policyTypes: [Ingress]
+  ingress:
+    - ports: [{ port: peer }]
+      from:
+        - podSelector:
+            matchLabels: { app: payments }
+    # Status and metrics have no authentication. Add the namespace of your monitoring here.
+    - ports: [{ port: http }]
+      from:
+        - podSelector: {}
