@@ -1,6 +1,7 @@
 package dev.attest.metrics;
 
 import dev.attest.commit.CommitPhase;
+import dev.attest.log.Traffic;
 import dev.attest.program.FailurePolicy;
 import dev.attest.runtime.Stall;
 import dev.attest.store.TransferProgress;
@@ -56,6 +57,7 @@ public final class WorkerMetrics implements WorkerListener {
     private final Set<Integer> wipedPartitions = ConcurrentHashMap.newKeySet();
     private @Nullable Supplier<WorkerStatus> statusSource;
     private Map<Integer, CopyReport> copies = Map.of();
+    private Map<String, Traffic> traffic = Map.of();
     private long copiesReadNanos;
 
     public WorkerMetrics(MeterRegistry registry) {
@@ -83,6 +85,11 @@ public final class WorkerMetrics implements WorkerListener {
         synchronized (this) {
             statusSource = source;
             copiesReadNanos = System.nanoTime() - MAX_STATUS_AGE_NANOS;
+        }
+        for (String client : source.get().traffic().keySet()) {
+            registerTrafficCounter("attest.kafka.requests", client, Traffic::requestCount);
+            registerTrafficCounter("attest.kafka.sent.bytes", client, Traffic::sentBytes);
+            registerTrafficCounter("attest.kafka.received.bytes", client, Traffic::receivedBytes);
         }
         for (PhaseName phase : PhaseName.values()) {
             Gauge.builder("attest.tasks", () -> sumCopies(copy -> copy.phase() == phase ? 1 : 0))
@@ -220,6 +227,22 @@ public final class WorkerMetrics implements WorkerListener {
                         .register(registry));
     }
 
+    private void registerTrafficCounter(String name, String client, ToLongFunction<Traffic> field) {
+        FunctionCounter.builder(name, this, metrics -> (double) field.applyAsLong(metrics.getTraffic(client)))
+                .tag("client", client)
+                .register(registry);
+    }
+
+    private synchronized Traffic getTraffic(String client) {
+        refreshStatus();
+        return Objects.requireNonNull(traffic.get(client));
+    }
+
+    private synchronized Map<Integer, CopyReport> getCopies() {
+        refreshStatus();
+        return copies;
+    }
+
     private double readCopy(int partition, ToLongFunction<CopyReport> field) {
         CopyReport copy = getCopies().get(partition);
         return copy == null || field.applyAsLong(copy) < 0 ? Double.NaN : (double) field.applyAsLong(copy);
@@ -230,12 +253,12 @@ public final class WorkerMetrics implements WorkerListener {
     }
 
     /** Reading the status takes time in proportion to the tasks, so the gauges of one scrape share it. */
-    private synchronized Map<Integer, CopyReport> getCopies() {
+    private void refreshStatus() {
         if (statusSource != null && System.nanoTime() - copiesReadNanos >= MAX_STATUS_AGE_NANOS) {
-            copies = statusSource.get().report().copies().stream()
-                    .collect(Collectors.toMap(CopyReport::partition, copy -> copy));
+            WorkerStatus status = statusSource.get();
+            traffic = status.traffic();
+            copies = status.report().copies().stream().collect(Collectors.toMap(CopyReport::partition, copy -> copy));
             copiesReadNanos = System.nanoTime();
         }
-        return copies;
     }
 }

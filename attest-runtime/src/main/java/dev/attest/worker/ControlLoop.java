@@ -145,7 +145,8 @@ final class ControlLoop extends Loop {
                 context.clock().getMonotonicMs()
                         - taskLoops.stream().mapToLong(Loop::getNowMs).reduce(getNowMs(), Math::min),
                 createReport(isLeaving),
-                current == null ? -1 : current.getUnprotectedTaskCount());
+                current == null ? -1 : current.getUnprotectedTaskCount(),
+                context.log().getTraffic());
     }
 
     private WorkerReport createReport(boolean refusesTasks) {

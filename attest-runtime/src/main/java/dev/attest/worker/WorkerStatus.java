@@ -1,7 +1,9 @@
 package dev.attest.worker;
 
 import dev.attest.control.WorkerId;
+import dev.attest.log.Traffic;
 import dev.attest.membership.WorkerReport;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param fault the failed check on Kafka that stops all its tasks, or null
  * @param unresponsiveMs the longest time since one of its threads began or ended a step
  * @param tasksWithoutStandbyCount the application's tasks that lack a caught-up standby, or -1 unless it is the coordinator
+ * @param traffic its requests to Kafka so far, by the role of the client
  */
 public record WorkerStatus(
         WorkerId id,
@@ -18,4 +21,5 @@ public record WorkerStatus(
         @Nullable String fault,
         long unresponsiveMs,
         WorkerReport report,
-        int tasksWithoutStandbyCount) {}
+        int tasksWithoutStandbyCount,
+        Map<String, Traffic> traffic) {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.control.WorkerId;
+import dev.attest.log.Traffic;
 import dev.attest.membership.WorkerReport;
 import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
@@ -66,6 +67,11 @@ class WorkerMonitoringTest {
                         .gauge()
                         .value())
                 .isEqualTo(42);
+        assertThat(registry.get("attest.kafka.received.bytes")
+                        .tag("client", "control")
+                        .functionCounter()
+                        .count())
+                .isEqualTo(700);
         assertThat(registry.get("attest.tasks.without.standby").gauge().value()).isEqualTo(7);
         assertThat(registry.get("attest.tasks").tag("phase", "RUNNING").gauge().value())
                 .isEqualTo(1);
@@ -84,6 +90,7 @@ class WorkerMonitoringTest {
                 null,
                 unresponsiveMs,
                 new WorkerReport(stalledMs, false, List.of(copy)),
-                7);
+                7,
+                Map.of("control", new Traffic(5, 600, 700)));
     }
 }
