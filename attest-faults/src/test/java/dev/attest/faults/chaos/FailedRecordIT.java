@@ -1,8 +1,8 @@
 package dev.attest.faults.chaos;
 
+import static dev.attest.faults.chaos.Waits.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.attest.Attest;
 import dev.attest.RunningWorker;
@@ -44,7 +44,6 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -410,11 +409,5 @@ class FailedRecordIT {
                 .readTopic(applicationId + "-" + suffix, IsolationLevel.READ_COMMITTED).stream()
                         .map(record -> new String(record.value(), UTF_8))
                         .toList();
-    }
-
-    private static void waitUntil(ThrowingRunnable assertion) {
-        await().atMost(Duration.ofSeconds(90))
-                .pollInterval(Duration.ofMillis(250))
-                .untilAsserted(assertion);
     }
 }

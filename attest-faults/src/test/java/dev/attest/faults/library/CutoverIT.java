@@ -22,7 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +36,7 @@ class CutoverIT {
     @TempDir
     static Path directory;
 
+    @AutoClose
     private static LocalCluster cluster;
 
     @BeforeAll
@@ -45,11 +46,6 @@ class CutoverIT {
                 directory.resolve("cluster"),
                 1,
                 BrokerOptions.createForTests().withProperty("group.initial.rebalance.delay.ms", "3000"));
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
     }
 
     @Test

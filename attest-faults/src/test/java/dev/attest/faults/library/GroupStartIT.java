@@ -24,7 +24,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +37,7 @@ class GroupStartIT {
     @TempDir
     static Path directory;
 
+    @AutoClose
     private static LocalCluster cluster;
 
     @BeforeAll
@@ -45,11 +46,6 @@ class GroupStartIT {
                 directory.resolve("cluster"),
                 1,
                 BrokerOptions.createForTests().withProperty("group.max.session.timeout.ms", "600000"));
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
     }
 
     @ParameterizedTest
