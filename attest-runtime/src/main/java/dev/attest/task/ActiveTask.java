@@ -112,7 +112,7 @@ final class ActiveTask implements Participant {
                         context.clock(),
                         host::wake,
                         context.queries().bind(host, /* isDryRun= */ false)));
-        failures.prepareExecution();
+        failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
         checkpoints = new CheckpointServer(context.transfers(), changelog.partition(), store, host);
     }
@@ -323,7 +323,8 @@ final class ActiveTask implements Participant {
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
-                        checkpoints.updateAnchor(staged.progress().withTopicIds(inputIds)));
+                        checkpoints.updateAnchor(
+                                failures.saveSignatures(staged.progress()).withTopicIds(inputIds)));
             }
             List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;

@@ -9,10 +9,13 @@ import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Scheduling;
-import java.util.HashMap;
-import java.util.List;
+import dev.attest.store.InputProgress;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +29,14 @@ final class FailedRecords implements FailurePolicy {
     private static final long RETRY_TIMEOUT_MS = 5_000;
     private static final long MIN_BACKOFF_MS = 50;
     private static final long MAX_BACKOFF_MS = 60_000;
+    private static final String SIGNATURES_ATTRIBUTE = "dead-lettered";
+    private static final int MAX_COMMITTED_SIGNATURE_COUNT = 16;
 
     private final int partition;
     private final TaskContext context;
 
     /** When each signature last was dead-lettered. While it recurs, its records are not retried. */
-    private final Map<List<Object>, Long> permanentSignatures = new HashMap<>();
+    private final Map<String, Long> permanentSignatures = new TreeMap<>();
 
     private @Nullable ProcessingException failure;
     private @Nullable Logged<RecordDecision> decision;
@@ -52,8 +57,14 @@ final class FailedRecords implements FailurePolicy {
         this.context = context;
     }
 
-    /** Precedes each execution. */
-    void prepareExecution() {
+    /** Precedes each execution, which starts from {@code progress}. */
+    void prepareExecution(InputProgress progress) {
+        String signatures = progress.attributes().get(SIGNATURES_ATTRIBUTE);
+        if (signatures != null) {
+            Stream.of(signatures.split(",", -1))
+                    .forEach(signature -> permanentSignatures.putIfAbsent(
+                            signature, context.clock().getMonotonicMs()));
+        }
         decision = context.ownership().control().getTask(partition).decision();
         RecordDecision decided = decision != null && isForCurrentTopic(decision.value()) ? decision.value() : null;
         removal = decided == null ? null : toRemoval(decided);
@@ -68,6 +79,25 @@ final class FailedRecords implements FailurePolicy {
         }
         isRemovalUncommitted = false;
         nextAttemptMs = Long.MIN_VALUE;
+    }
+
+    /** Returns {@code progress} with the recurring signatures, so that the next owner does not retry their records. */
+    InputProgress saveSignatures(InputProgress progress) {
+        if (permanentSignatures.isEmpty() && !progress.attributes().containsKey(SIGNATURES_ATTRIBUTE)) {
+            return progress;
+        }
+        removeExpiredSignatures();
+        String signatures = permanentSignatures.keySet().stream()
+                .limit(MAX_COMMITTED_SIGNATURE_COUNT)
+                .collect(Collectors.joining(","));
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.compute(SIGNATURES_ATTRIBUTE, (name, previous) -> signatures.isEmpty() ? null : signatures);
+        return progress.withAttributes(attributes);
+    }
+
+    private void removeExpiredSignatures() {
+        long nowMs = context.clock().getMonotonicMs();
+        permanentSignatures.values().removeIf(lastMs -> nowMs - lastMs > MAX_BACKOFF_MS);
     }
 
     private boolean isForCurrentTopic(RecordDecision decided) {
@@ -168,8 +198,8 @@ final class FailedRecords implements FailurePolicy {
             return false;
         }
         long nowMs = context.clock().getMonotonicMs();
-        permanentSignatures.values().removeIf(lastMs -> nowMs - lastMs > MAX_BACKOFF_MS);
-        List<Object> signature = FailureClassifier.computeSignature(cause);
+        removeExpiredSignatures();
+        String signature = FailureClassifier.computeSignature(cause);
         boolean isPermanent = permanentSignatures.containsKey(signature) || hasTimedOut(record);
         if (isPermanent) {
             permanentSignatures.put(signature, nowMs);

@@ -1,8 +1,8 @@
 package dev.attest.task;
 
-import java.util.ArrayList;
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -36,14 +36,19 @@ final class FailureClassifier {
                 .anyMatch(type -> RETRIABLE_TYPES.contains(type.getName()));
     }
 
-    /** Returns a value that is equal for failures of one type from one statement, whatever their messages. */
-    static List<Object> computeSignature(Throwable failure) {
+    /** Returns a hash that is equal for failures of one type from one statement, whatever their messages and processes. */
+    static String computeSignature(Throwable failure) {
         Throwable root = streamCauses(failure).reduce(failure, (outer, inner) -> inner);
-        List<Object> signature = new ArrayList<>(List.of(root.getClass()));
+        HashStream64 hash =
+                Hashing.xxh3_64().hashStream().putString(root.getClass().getName());
         if (!(root instanceof StackOverflowError)) {
-            Arrays.stream(root.getStackTrace()).limit(SIGNATURE_FRAME_COUNT).forEach(signature::add);
+            Arrays.stream(root.getStackTrace())
+                    .limit(SIGNATURE_FRAME_COUNT)
+                    .forEach(frame -> hash.putString(frame.getClassName())
+                            .putString(frame.getMethodName())
+                            .putInt(frame.getLineNumber()));
         }
-        return signature;
+        return Long.toHexString(hash.getAsLong());
     }
 
     private static Stream<Throwable> streamCauses(Throwable failure) {

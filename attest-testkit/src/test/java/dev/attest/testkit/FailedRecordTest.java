@@ -115,6 +115,20 @@ class FailedRecordTest {
     }
 
     @Test
+    void nextOwnerDoesNotRetryAFailureThatWasJustDeadLettered() {
+        TestDriver driver = sendBadRecords(task -> {
+            attemptCount.incrementAndGet();
+            throw new IllegalArgumentException("injected");
+        });
+        assertThat(driver.readOutput(DEAD_LETTERS)).hasSize(2);
+        driver.crashAndRebuild();
+        attemptCount.set(0);
+        driver.send(INPUT, "e", "bad", 0);
+        assertThat(driver.readOutput(DEAD_LETTERS)).map(InputRecord::getKey).containsExactly("e");
+        assertThat(attemptCount).hasValue(1);
+    }
+
+    @Test
     void impossibleAllocationHaltsOnlyItsTask() {
         TestDriver driver = sendBadRecords(task -> attemptCount.addAndGet(new long[Integer.MAX_VALUE].length));
 
