@@ -235,7 +235,7 @@ public final class Fetcher implements AutoCloseable {
             }
             Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
             if (!leader.equals(state.leader)) {
-                state.missingEpoch = null;
+
                 state.readReplicaId = PartitionState.NO_REPLICA;
             }
             state.snapshot = snapshot;

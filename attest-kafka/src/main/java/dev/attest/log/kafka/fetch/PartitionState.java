@@ -15,14 +15,6 @@ final class PartitionState {
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    /**
-     * The leader does not know the epoch of {@code position}, and its {@code precedingEpoch} ends at or after that
-     * position. Either the epoch was lost, or the replica was copied after compaction had removed all of its batches.
-     *
-     * @param isCompacted whether the log's batches have shown the latter
-     */
-    record MissingEpoch(InputPosition position, int precedingEpoch, boolean isCompacted) {}
-
     /** From this offset on, a missing record fails the cursor. */
     long firstRequiredOffset;
 
@@ -56,10 +48,6 @@ final class PartitionState {
 
     /** Until then, requests name no rack, so that the leader answers them itself. */
     long leaderOnlyUntilMs;
-
-    /** Holds for the log of {@link #leader} only. */
-    @Nullable
-    MissingEpoch missingEpoch;
 
     // Any thread reads these.
     volatile long highWatermark = -1;
@@ -97,14 +85,6 @@ final class PartitionState {
 
     /** Returns the position that a request names for a cursor at {@code position}. */
     InputPosition resolvePosition(InputPosition position) {
-        if (position.offset() == LogReader.EARLIEST) {
-            return new InputPosition(startOffset, -1);
-        }
-        if (missingEpoch == null || !missingEpoch.position().equals(position)) {
-            return position;
-        }
-        return missingEpoch.isCompacted()
-                ? new InputPosition(position.offset(), missingEpoch.precedingEpoch())
-                : new InputPosition(position.offset() - 1, -1);
+        return position.offset() == LogReader.EARLIEST ? new InputPosition(startOffset, -1) : position;
     }
 }

@@ -6,7 +6,6 @@ import dev.attest.log.PositionLostException;
 import dev.attest.log.PositionLostException.Divergence;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
-import dev.attest.log.kafka.fetch.PartitionState.MissingEpoch;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.TopicIndex;
 import dev.attest.store.InputPosition;
@@ -27,7 +26,6 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -131,52 +129,24 @@ final class ResponseHandler {
         } else {
             state.recordSuccess();
             state.highWatermark = data.highWatermark();
-            MissingEpoch missing = state.missingEpoch;
-            if (missing != null && !missing.isCompacted() && missing.position().equals(demand.position())) {
-                verifyCompaction(demand, missing, data);
-            } else {
-                addBatches(demand, position, data);
-            }
+            addBatches(demand, position, data);
         }
-    }
-
-    /** {@code common} is the log's last epoch up to that of the position, and the start of its next one. */
-    private void handleDivergence(Demand demand, FetchResponseData.EpochEndOffset common) {
-        InputPosition position = demand.position();
-        PartitionState state = demand.cursor().state;
-        if (common.endOffset() >= position.offset() && state.readReplicaId == PartitionState.NO_REPLICA) {
-            state.missingEpoch = new MissingEpoch(position, common.epoch(), /* isCompacted= */ false);
-            state.leaderOnlyUntilMs = BrokerConnections.getNowMs() + LEADER_ONLY_MS;
-            return;
-        }
-        handleLostPosition(
-                demand,
-                "the log diverged at offset " + common.endOffset() + ", after epoch " + common.epoch(),
-                new Divergence(
-                        new InputPosition(common.endOffset(), common.epoch()),
-                        common.epoch() == position.leaderEpoch()));
     }
 
     /**
-     * {@code data} starts at the last offset that was read. Epochs never decrease along a log, so compaction can leave
-     * only later epochs from there on. A batch of an earlier one belongs to another history.
+     * {@code common} is the log's last epoch up to that of the position, and the start of its next one. A missing epoch counts
+     * as lost even on a compacted topic, where nothing tells a loss from a removal ({@code journal/lost-epochs.md}).
      */
-    private void verifyCompaction(Demand demand, MissingEpoch missing, PartitionData data) {
-        InputPosition position = missing.position();
-        RecordBatch first = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
-        if (first == null) {
-            demand.cursor().addResponse(position, List.of(), data.lastStableOffset());
-        } else if (first.partitionLeaderEpoch() > position.leaderEpoch() && first.baseOffset() >= position.offset()) {
-            demand.cursor().state.missingEpoch =
-                    new MissingEpoch(position, missing.precedingEpoch(), /* isCompacted= */ true);
-        } else {
-            handleLostPosition(
-                    demand,
-                    "the log diverged: it lacks leader epoch " + position.leaderEpoch() + ", and has epoch "
-                            + first.partitionLeaderEpoch() + " at offset " + first.lastOffset(),
-                    new Divergence(
-                            new InputPosition(position.offset(), missing.precedingEpoch()), /* isExact= */ false));
-        }
+    private void handleDivergence(Demand demand, FetchResponseData.EpochEndOffset common) {
+        InputPosition position = demand.position();
+        handleLostPosition(
+                demand,
+                common.endOffset() >= position.offset()
+                        ? "the log diverged: it lacks leader epoch " + position.leaderEpoch()
+                        : "the log diverged at offset " + common.endOffset() + ", after epoch " + common.epoch(),
+                new Divergence(
+                        new InputPosition(Math.min(common.endOffset(), position.offset()), common.epoch()),
+                        common.epoch() == position.leaderEpoch()));
     }
 
     private void addBatches(Demand demand, InputPosition position, PartitionData data) {

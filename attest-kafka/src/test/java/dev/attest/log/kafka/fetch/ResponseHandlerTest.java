@@ -17,17 +17,16 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The responses that a broker gives only in rare states. */
 class ResponseHandlerTest {
@@ -42,22 +41,11 @@ class ResponseHandlerTest {
     private final FetchQueues queues =
             new FetchQueues(new FetchQueues.Limits(1 << 20, Duration.ZERO), () -> 0, () -> {});
 
-    @Test
-    void epochThatCompactionRemovedIsValidatedAsThePrecedingOne() {
+    @ParameterizedTest
+    @ValueSource(longs = {10, 200})
+    void epochThatTheLeaderLacksIsLost(long precedingEpochEndOffset) {
         QueueCursor cursor = openCursor(POSITION);
-        respond(createDivergence(3, POSITION.offset()));
-        respond(createBatch(12, 6));
-        assertThat(cursor.poll()).isNull();
-        assertThat(cursor.state.resolvePosition(POSITION)).isEqualTo(new InputPosition(10, 3));
-        respond(createDivergence(3, POSITION.offset() - 1));
-        assertThatThrownBy(cursor::poll).isInstanceOf(PositionLostException.class);
-    }
-
-    @Test
-    void epochWhoseOffsetsHoldAnEarlierEpochIsLost() {
-        QueueCursor cursor = openCursor(POSITION);
-        respond(createDivergence(3, 200));
-        respond(createBatch(cursor.state.resolvePosition(POSITION).offset(), 3));
+        respond(createDivergence(3, precedingEpochEndOffset));
         assertDivergence(cursor, new Divergence(new InputPosition(10, 3), false));
     }
 
@@ -122,11 +110,6 @@ class ResponseHandlerTest {
     private static PartitionData createDivergence(int epoch, long endOffset) {
         return new PartitionData()
                 .setDivergingEpoch(new EpochEndOffset().setEpoch(epoch).setEndOffset(endOffset));
-    }
-
-    private static PartitionData createBatch(long offset, int epoch) {
-        return new PartitionData()
-                .setRecords(MemoryRecords.withRecords(offset, Compression.NONE, epoch, new SimpleRecord(new byte[1])));
     }
 
     private static void assertDivergence(QueueCursor cursor, Divergence expected) {
