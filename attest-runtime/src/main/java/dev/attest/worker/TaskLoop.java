@@ -142,10 +142,13 @@ final class TaskLoop extends Loop {
         return false;
     }
 
+    /** A running task that waits for nothing has committed all its input. */
     private boolean hasTaskToCommit() {
         OwnershipContext ownership = context.ownership();
         return tasks.stream()
                 .map(hosted -> hosted.task)
+                .filter(task ->
+                        !task.isRunning() || task.getReporter().getActivity().blocker() != null)
                 .anyMatch(task -> task.holdsClaim()
                         || ownership.control().getTask(task.getPartition()).isOwner(ownership.worker()));
     }
