@@ -24,6 +24,16 @@ public interface Log extends AutoCloseable {
     CompletableFuture<AppendResult> appendRecord(
             TopicPartition partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value);
 
+    /** Returns whether a quota has demanded a long delay of this client's appends, which has not ended. */
+    default boolean isAppendThrottled() {
+        return false;
+    }
+
+    /** Gives true if the leader of {@code partition} would delay an append of this client's user. It writes nothing. */
+    default CompletableFuture<Boolean> probeProducerQuota(TopicPartition partition) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Opens a {@code read_committed} reader with its own connections. */
     LogReader openReader(LogReader.Purpose purpose);
 
@@ -54,8 +64,14 @@ public interface Log extends AutoCloseable {
     /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
 
-    /** Returns the last stable offset, as the leader reports it after the call began. */
+    /** Returns the last stable offset at an instant after the call began, never that of a deposed leader. */
     CompletableFuture<Long> getStableOffset(TopicPartition partition);
+
+    /** Like {@link #getStableOffset}, for the high watermark. */
+    CompletableFuture<Long> getHighWatermark(TopicPartition partition);
+
+    /** Returns, by the ID of each broker that coordinates transactions, a call that reads its clock once. */
+    CompletableFuture<Map<Integer, Supplier<CompletableFuture<Long>>>> createClockProbes();
 
     /** Moves the log start of {@code partition} up to {@code offset}. */
     CompletableFuture<Void> deleteRecords(TopicPartition partition, long offset);

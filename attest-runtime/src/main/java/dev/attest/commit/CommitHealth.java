@@ -12,7 +12,7 @@ final class CommitHealth {
     private boolean isRetry;
 
     /** Why the last session ended, until a transaction commits. */
-    private @Nullable String lastEndReason;
+    private @Nullable Stall lastEnd;
 
     /** Returns {@link Long#MAX_VALUE} unless a commit was lost since the last success. */
     long getFailingSinceMs() {
@@ -26,19 +26,19 @@ final class CommitHealth {
 
     /** Returns whether a quota ended the last session, and no transaction has committed since. */
     boolean wasEndedByQuota() {
-        return lastEndReason != null && lastEndReason.contains("throttled by a");
+        return lastEnd != null && lastEnd.cause() == Stall.Cause.THROTTLED;
     }
 
     void recordOutcome(boolean isCommitted) {
         isRetry = !isCommitted;
         if (isCommitted) {
-            lastEndReason = null;
+            lastEnd = null;
             failingSinceMs = Long.MAX_VALUE;
         }
     }
 
-    void recordSessionEnd(String reason, long stalledSinceMs, long nowMs) {
-        lastEndReason = reason;
+    void recordSessionEnd(Stall.Cause cause, String reason, long stalledSinceMs, long nowMs) {
+        lastEnd = new Stall(cause, reason, 0);
         failingSinceMs = stalledSinceMs;
         lastFailureMs = nowMs;
     }
@@ -62,7 +62,7 @@ final class CommitHealth {
                 : Objects.requireNonNullElse(writer.getWaitReason(), "waiting for the next commit");
         return new Stall(
                 writer != null && writer.isThrottled() ? Stall.Cause.THROTTLED : Stall.Cause.COMMIT_PENDING,
-                lastEndReason == null ? detail : detail + "; the previous session ended: " + lastEndReason,
+                lastEnd == null ? detail : detail + "; the previous session ended: " + lastEnd.detail(),
                 durationMs);
     }
 }

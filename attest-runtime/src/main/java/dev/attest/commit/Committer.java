@@ -186,7 +186,13 @@ final class Committer {
     private void discardSession(Session ended, String reason) {
         LOGGER.warn("Session {} ended; its tasks are verified again: {}", ended.getId(), reason);
         listener.onSessionEnd(ended.getId(), reason);
-        health.recordSessionEnd(reason, getStalledSinceMs(), scheduling.getNowMs());
+        boolean wasThrottled =
+                attempts.stream().anyMatch(attempt -> attempt.transaction().getThrottledMs() > 0);
+        health.recordSessionEnd(
+                wasThrottled ? Stall.Cause.THROTTLED : Stall.Cause.COMMIT_PENDING,
+                reason,
+                getStalledSinceMs(),
+                scheduling.getNowMs());
         sessions.discardSession();
         attempts.clear();
         stagedBytesByTask.clear();

@@ -63,6 +63,7 @@ public final class ControlCodec {
     private static final int FIRST_OPTIONAL_TYPE = 32;
 
     private static final TaggedFields.Tag PLACEMENT_TARGET = TaggedFields.Tag.createOptional(1);
+    private static final TaggedFields.Tag REVOKED_HASH = TaggedFields.Tag.createOptional(1);
 
     /** No release writes a higher version byte under a key outside {@link #KEY_PATTERN}. */
     private static final int MAX_RESERVED_VERSION = 7;
@@ -109,7 +110,8 @@ public final class ControlCodec {
         } else if (record instanceof Endpoint endpoint) {
             key = "endpoint/" + endpoint.worker().processId();
         } else if (record instanceof PartitionerRevocation revocation) {
-            key = "partitioner/" + revocation.partition();
+            key = "partitioner/" + revocation.partition()
+                    + (revocation.hash() == Partitioner.ANY ? "" : "/" + revocation.hash());
         } else if (record instanceof Proposal proposal) {
             key = "definition/" + proposal.epoch() + "/" + proposal.nonce();
         } else {
@@ -189,7 +191,9 @@ public final class ControlCodec {
                     .writeLong(endpoint.timeoutMs())
                     .writeLong(endpoint.incarnation());
         } else if (record instanceof PartitionerRevocation revocation) {
-            writer.writeLong(PARTITIONER_REVOCATION).writeLong(revocation.partition());
+            writer.writeLong(PARTITIONER_REVOCATION)
+                    .writeLong(revocation.partition())
+                    .writeTagged(REVOKED_HASH, field -> field.writeEnum(revocation.hash()));
         } else if (record instanceof Identity identity) {
             writer.writeLong(IDENTITY)
                     .writeString(identity.clusterId())
@@ -303,7 +307,7 @@ public final class ControlCodec {
                         reader.readList(reader::readWorker),
                         reader.readLong(),
                         reader.readLong());
-            case PARTITIONER_REVOCATION -> new PartitionerRevocation(reader.readCount());
+            case PARTITIONER_REVOCATION -> new PartitionerRevocation(reader.readCount(), Partitioner.ANY);
             case PROPOSAL -> new Proposal(reader.readCount(), reader.readUuid(), readDefinition(reader));
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };
@@ -316,6 +320,12 @@ public final class ControlCodec {
                     placement.revokedClaims(),
                     reader.readTagged(PLACEMENT_TARGET, field -> field.readList(field::readWorker))
                             .orElse(List.of()));
+        }
+        if (record instanceof PartitionerRevocation revocation) {
+            return new PartitionerRevocation(
+                    revocation.partition(),
+                    reader.readTagged(REVOKED_HASH, field -> field.readEnum(Partitioner.class))
+                            .orElse(Partitioner.ANY));
         }
         return record;
     }

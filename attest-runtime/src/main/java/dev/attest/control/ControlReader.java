@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
@@ -171,7 +172,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     /** Returns whether a second cursor has confirmed that the log lost records. Nobody would fence their claims. */
-    private boolean isLogDamaged() {
+    public boolean isLogDamaged() {
         return lostPositionCount >= 2;
     }
 
@@ -237,8 +238,8 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
-    public boolean isPartitionerRevoked(int partition) {
-        return visible.isPartitionerRevoked(partition);
+    public boolean isPartitionerRevoked(int partition, Partitioner hash) {
+        return visible.isPartitionerRevoked(partition, hash);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.program.RecordId;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
@@ -137,8 +138,11 @@ public sealed interface ControlRecord {
         }
     }
 
-    /** Ends every report that all keys of a task agree with one hash. It needs feature level 2, and has no tombstone. */
-    record PartitionerRevocation(int partition) implements ControlRecord {}
+    /**
+     * Ends every report that all keys of a task agree with {@code hash}, or with any hash if that is {@link Partitioner#ANY}.
+     * It needs feature level 2, and has no tombstone.
+     */
+    record PartitionerRevocation(int partition, Partitioner hash) implements ControlRecord {}
 
     /** A record of a later release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Beacon;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Halt;
@@ -35,7 +36,7 @@ public final class ControlState implements ControlView {
     private final Map<String, Logged<ControlRecord>> recordsByKey = new HashMap<>();
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
-    private final Set<Integer> revokedPartitions = ConcurrentHashMap.newKeySet();
+    private final Set<ControlRecord.PartitionerRevocation> revocations = ConcurrentHashMap.newKeySet();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -180,7 +181,7 @@ public final class ControlState implements ControlView {
         } else if (record instanceof ControlRecord.Level level) {
             raiseFeatureLevel(level.level());
         } else if (record instanceof ControlRecord.PartitionerRevocation revocation) {
-            revokedPartitions.add(revocation.partition());
+            revocations.add(revocation);
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.Member member) {
@@ -249,8 +250,9 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public boolean isPartitionerRevoked(int partition) {
-        return revokedPartitions.contains(partition);
+    public boolean isPartitionerRevoked(int partition, Partitioner hash) {
+        return revocations.contains(new ControlRecord.PartitionerRevocation(partition, hash))
+                || revocations.contains(new ControlRecord.PartitionerRevocation(partition, Partitioner.ANY));
     }
 
     void raiseFeatureLevel(FeatureLevel level) {

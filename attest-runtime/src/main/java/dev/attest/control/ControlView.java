@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,8 @@ public interface ControlView {
 
     Roster getRoster();
 
-    /** Returns whether the task can have keys that contradict a partitioner which it has reported. */
-    default boolean isPartitionerRevoked(int partition) {
+    /** Returns whether the task can have keys that contradict {@code hash}, even if it has reported that hash. */
+    default boolean isPartitionerRevoked(int partition, Partitioner hash) {
         return true;
     }
 

@@ -41,26 +41,32 @@ final class PartitionerEvidence {
         this.partitionCount = partitionCount;
     }
 
-    /** Adds {@code key} and returns true, unless it contradicts {@link #getPartitioner}. */
+    /** Adds {@code key} and returns true, unless it contradicts a candidate. */
     boolean tryAddKey(byte[] key) {
-        boolean isLearned = getPartitioner() != null;
-        if (isLearned && !isExpected(key)) {
-            return false;
+        for (int index = 0; index < candidates.size(); index++) {
+            if (candidates.get(index).selectPartition(key, partitionCount) != partition) {
+                return false;
+            }
         }
-        addKey(key, isLearned ? 1 : 0);
+        countKey(key);
         return true;
     }
 
-    void addKey(byte[] key) {
-        addKey(key, 0);
+    /** Returns the candidates that put {@code key} in another partition. */
+    List<Partitioner> listContradicted(byte[] key) {
+        return candidates.stream()
+                .filter(candidate -> candidate.selectPartition(key, partitionCount) != partition)
+                .toList();
     }
 
-    private void addKey(byte[] key, int checkedCandidateCount) {
-        for (int index = candidates.size() - 1; index >= checkedCandidateCount; index--) {
-            if (candidates.get(index).selectPartition(key, partitionCount) != partition) {
-                candidates.remove(index);
-            }
+    void addKey(byte[] key) {
+        if (!tryAddKey(key)) {
+            candidates.removeAll(listContradicted(key));
+            countKey(key);
         }
+    }
+
+    private void countKey(byte[] key) {
         if (getPartitioner() == null && !isFull()) {
             keyHashes.add(Hashing.xxh3_64().hashBytesToLong(key));
             isSufficient = Math.pow(partitionCount, keyHashes.size()) >= REQUIRED_ODDS;

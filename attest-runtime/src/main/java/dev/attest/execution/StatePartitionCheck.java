@@ -10,6 +10,7 @@ import dev.attest.program.LogQueries;
 import dev.attest.runtime.Request;
 import dev.attest.store.KeyValueBuffer;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class StatePartitionCheck implements PartitionCheck {
     private final Queue<WindowedSetSpec<?, ?>> unscannedSets = new ArrayDeque<>();
 
     private @Nullable Iterator<byte[]> setKeys;
-    private @Nullable Request<Boolean> revocation;
+    private final Map<Partitioner, Request<Boolean>> revocations = new EnumMap<>(Partitioner.class);
 
     <K> StatePartitionCheck(
             Application.PartitionCheckBinding<K> binding,
@@ -147,20 +148,27 @@ final class StatePartitionCheck implements PartitionCheck {
             return;
         }
         if (!evidence.tryAddKey(key)) {
-            requireRevocation();
+            requireRevocations(evidence.listContradicted(key));
             evidence.addKey(key);
         }
     }
 
-    /** Workers that skip this task in queries must be able to learn of a contradicting key before it commits. */
-    private void requireRevocation() {
-        if (revocation == null) {
-            revocation = queries.revokePartitioner(scope.getPartition());
-        }
-        if (!revocation.poll()) {
+    /**
+     * Workers that skip this task in queries must be able to learn of a contradicting key before it commits. They can have
+     * a report even of a hash that is not learned, from commits that Kafka has lost.
+     */
+    private void requireRevocations(List<Partitioner> hashes) {
+        hashes.forEach(hash ->
+                revocations.computeIfAbsent(hash, unused -> queries.revokePartitioner(scope.getPartition(), hash)));
+        if (!pollRevocations()) {
             throw scope.getTransaction()
-                    .interruptCall(new PendingAnswerException("the revocation of its partitioner", revocation::poll));
+                    .interruptCall(
+                            new PendingAnswerException("the revocation of a partitioner", this::pollRevocations));
         }
+    }
+
+    private boolean pollRevocations() {
+        return revocations.values().stream().allMatch(Request::poll);
     }
 
     void saveAttributes(Map<String, String> attributes) {

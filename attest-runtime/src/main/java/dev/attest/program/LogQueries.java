@@ -1,5 +1,6 @@
 package dev.attest.program;
 
+import dev.attest.api.Partitioner;
 import dev.attest.runtime.Request;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,12 @@ public interface LogQueries {
 
     /**
      * Gives an offset above that of every acknowledged record of {@code partition}. That is the offset of an appended
-     * record with {@code barrierValue}, or, if that is null, the end that the leader reports.
+     * record with {@code barrierValue}, or, if that is null, the end that a leader reports whom the other replicas confirm.
      */
     Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue);
 
-    /** Once this succeeds, no query skips the task {@code partition}. */
-    Request<Boolean> revokePartitioner(int partition);
+    /** Once this succeeds, no query skips the task {@code partition} because it has reported {@code hash}. */
+    Request<Boolean> revokePartitioner(int partition, Partitioner hash);
 
     /** Returns the partition count that {@code topic} had when the application first used it. */
     int getPinnedPartitionCount(String topic);

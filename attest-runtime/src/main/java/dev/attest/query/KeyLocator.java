@@ -37,7 +37,7 @@ final class KeyLocator {
             hashedPartitions.clear();
         }
         for (int partition = hashedPartitions.length() - 1; partition >= 0; partition--) {
-            if (control.isPartitionerRevoked(partition)) {
+            if (control.isPartitionerRevoked(partition, hashes.getOrDefault(partition, Partitioner.ANY))) {
                 hashedPartitions.clear(partition);
             }
         }

@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the brokers' clock: the append time of a probe, a record with neither key nor value. A reading is never
- * extrapolated. The worker's own clock only selects when and how many brokers are asked ({@code
- * journal/broker-clock.md}). Thread-safe.
+ * Reads the brokers' clock: the append time of a record with neither key nor value, or a {@linkplain Log#createClockProbes
+ * coordinator's time}. A reading is never extrapolated. One broker is believed only while it agrees with the last comparison of
+ * several ({@code journal/broker-clock.md}). Thread-safe.
  */
 public final class BrokerClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(BrokerClock.class);
@@ -31,9 +31,10 @@ public final class BrokerClock {
 
     private static final long TOLERANCE_MS = 2_000;
     private static final int MAX_BROKER_COUNT = 3;
+    private static final int NO_LEADER = -1;
 
     /** Beyond this difference from the worker, a broker is not believed alone if others lead the application's partitions too. */
-    private static final long MAX_UNCONFIRMED_OFFSET_MS = 86_400_000;
+    private static final long MAX_UNCONFIRMED_OFFSET_MS = 3_600_000;
 
     private record Reading(long brokerTimeMs, long workerTimeMs) {}
 
@@ -45,8 +46,8 @@ public final class BrokerClock {
     private volatile @Nullable Reading latest;
     private volatile boolean isReading;
 
-    /** The brokers' clock minus the worker's, as of the last comparison of several brokers. */
-    private volatile long offsetMs;
+    /** The brokers' clock minus the monotonic one, as of the last comparison of several brokers. */
+    private volatile @Nullable Long offsetMs;
 
     public BrokerClock(Log log, Topics topics, Supplier<LogDescription> description, Clock clock) {
         this.log = log;
@@ -73,42 +74,54 @@ public final class BrokerClock {
 
     private CompletableFuture<Long> readTime() {
         isReading = true;
-        long startMs = clock.getEpochMs();
-        CompletableFuture<Long> first = appendProbe(topics.getHeartbeat());
-        return first.handle((timeMs, failure) -> failure == null && isExpected(timeMs, startMs))
-                .thenCompose(isConfirmed -> isConfirmed ? first : compareBrokers())
-                .whenComplete((timeMs, failure) -> {
-                    if (failure == null) {
-                        latest = new Reading(timeMs, clock.getEpochMs());
-                    }
-                    isReading = false;
-                });
+        return (offsetMs == null ? compareBrokers() : askHeartbeatLeader()).whenComplete((timeMs, failure) -> {
+            if (failure == null) {
+                latest = new Reading(timeMs, clock.getEpochMs());
+            }
+            isReading = false;
+        });
     }
 
-    /** Asks up to three brokers. The first two that agree decide, so a dead broker delays nothing. */
+    private CompletableFuture<Long> askHeartbeatLeader() {
+        long startMs = computeExpectedTimeMs();
+        CompletableFuture<Long> first = appendProbe(topics.getHeartbeat());
+        return first.handle((timeMs, failure) -> failure == null && isExpected(timeMs, startMs))
+                .thenCompose(isConfirmed -> isConfirmed ? first : compareBrokers());
+    }
+
     private CompletableFuture<Long> compareBrokers() {
-        long startMs = clock.getEpochMs();
+        return log.createClockProbes().thenCompose(coordinators -> compareClocks(selectProbes(coordinators)));
+    }
+
+    /** The first two that agree decide, so a dead broker delays nothing. */
+    private CompletableFuture<Long> compareClocks(List<Supplier<CompletableFuture<Long>>> sources) {
+        long startMs = computeExpectedTimeMs();
         List<CompletableFuture<Long>> probes =
-                selectPartitions().stream().map(this::appendProbe).toList();
+                sources.stream().map(Supplier::get).toList();
         CompletableFuture<Long> result = new CompletableFuture<>();
         for (CompletableFuture<Long> probe : probes) {
             var unused = probe.whenComplete((timeMs, failure) -> selectTime(probes, startMs, result));
         }
         return result.thenApply(timeMs -> {
-            if (probes.size() == 1 && Math.abs(timeMs - startMs) > MAX_UNCONFIRMED_OFFSET_MS && countLeaders() > 1) {
+            long workerTimeMs = clock.getEpochMs();
+            if (probes.size() == 1
+                    && Math.abs(timeMs - workerTimeMs) > MAX_UNCONFIRMED_OFFSET_MS
+                    && countLeaders() > 1) {
                 // The earlier time has passed whichever clock is right, so only the records that they judge differently
                 // wait.
-                latest = new Reading(Math.min(timeMs, startMs), startMs);
+                latest = new Reading(Math.min(timeMs, workerTimeMs), workerTimeMs);
                 throw new LogException(
-                        "The clock of the only leader of the changelog minus this worker's is " + (timeMs - startMs)
-                                + " ms; correct one of them",
+                        "The clock of the only leader of the changelog minus this worker's is "
+                                + (timeMs - workerTimeMs) + " ms; correct one of them",
                         null);
             }
             if (!isExpected(timeMs, startMs)) {
-                offsetMs = timeMs - startMs;
+
                 LOGGER.warn(
-                        "The brokers' clock minus this worker's is {} ms; results follow the brokers' clock", offsetMs);
+                        "The brokers' clock minus this worker's is {} ms; results follow the brokers' clock",
+                        timeMs - workerTimeMs);
             }
+            offsetMs = timeMs - clock.getMonotonicMs();
             return timeMs;
         });
     }
@@ -129,7 +142,7 @@ public final class BrokerClock {
             // The median. Two brokers that disagree have none, so the one nearer to the expected time counts.
             long lowerMs = timesMs.get((timesMs.size() - 1) / 2);
             long upperMs = timesMs.get(timesMs.size() / 2);
-            result.complete(startMs + offsetMs < (lowerMs + upperMs) / 2 ? lowerMs : upperMs);
+            result.complete(startMs < (lowerMs + upperMs) / 2 ? lowerMs : upperMs);
         } else if (isComplete) {
             timesMs.stream().filter(timeMs -> isExpected(timeMs, startMs)).forEach(result::complete);
             List<String> failures = probes.stream()
@@ -149,23 +162,33 @@ public final class BrokerClock {
     }
 
     private boolean isExpected(long timeMs, long startMs) {
-        return timeMs >= startMs + offsetMs - TOLERANCE_MS && timeMs <= clock.getEpochMs() + offsetMs + TOLERANCE_MS;
+        return timeMs >= startMs - TOLERANCE_MS && timeMs <= computeExpectedTimeMs() + TOLERANCE_MS;
     }
 
-    /** Returns partitions with distinct leaders. */
-    private List<TopicPartition> selectPartitions() {
-        Map<Integer, TopicPartition> byLeader = new LinkedHashMap<>();
-        for (String topic : List.of(topics.getHeartbeat().topic(), topics.getChangelog())) {
-            List<Integer> leaders = Objects.requireNonNull(
-                            description.get().topics().get(topic))
-                    .leaders();
-            for (int index = 0; index < leaders.size() && byLeader.size() < MAX_BROKER_COUNT; index++) {
-                if (leaders.get(index) >= 0) {
-                    byLeader.putIfAbsent(leaders.get(index), new TopicPartition(topic, index));
-                }
-            }
+    private long computeExpectedTimeMs() {
+        Long knownOffsetMs = offsetMs;
+        return knownOffsetMs == null ? clock.getEpochMs() : clock.getMonotonicMs() + knownOffsetMs;
+    }
+
+    /** Returns probes of distinct brokers. The changelog comes last, because it keeps a probe for a whole window. */
+    private List<Supplier<CompletableFuture<Long>>> selectProbes(
+            Map<Integer, Supplier<CompletableFuture<Long>>> coordinators) {
+        Map<Integer, Supplier<CompletableFuture<Long>>> byBroker = new LinkedHashMap<>();
+        byBroker.put(getLeaders(topics.getHeartbeat().topic()).get(0), () -> appendProbe(topics.getHeartbeat()));
+        coordinators.forEach(byBroker::putIfAbsent);
+        List<Integer> leaders = getLeaders(topics.getChangelog());
+        for (int index = 0; index < leaders.size(); index++) {
+            TopicPartition partition = new TopicPartition(topics.getChangelog(), index);
+            byBroker.putIfAbsent(leaders.get(index), () -> appendProbe(partition));
         }
-        return byLeader.isEmpty() ? List.of(topics.getHeartbeat()) : List.copyOf(byLeader.values());
+        if (byBroker.size() > 1) {
+            byBroker.remove(NO_LEADER);
+        }
+        return byBroker.values().stream().limit(MAX_BROKER_COUNT).toList();
+    }
+
+    private List<Integer> getLeaders(String topic) {
+        return Objects.requireNonNull(description.get().topics().get(topic)).leaders();
     }
 
     private CompletableFuture<Long> appendProbe(TopicPartition partition) {

@@ -1,12 +1,12 @@
 package dev.attest.task;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
-import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Clock;
@@ -68,19 +68,19 @@ public final class SharedQueries {
                 return startRequest(
                         "find the end of " + partition,
                         () -> barrierValue == null || isDryRun
-                                ? log.getOffsets(partition).thenApply(OffsetRange::end)
+                                ? log.getHighWatermark(partition)
                                 : log.appendRecord(partition, 0, null, barrierValue)
                                         .thenApply(AppendResult::offset));
             }
 
             @Override
-            public Request<Boolean> revokePartitioner(int partition) {
+            public Request<Boolean> revokePartitioner(int partition, Partitioner hash) {
                 // At feature level 1, no commit has the attribute from which a partitioner is reported.
                 return startRequest(
                         "revoke the partitioner of task " + partition,
                         () -> isDryRun || control.featureLevel().get() == FeatureLevel.LEVEL_1
                                 ? CompletableFuture.completedFuture(true)
-                                : control.append(new ControlRecord.PartitionerRevocation(partition))
+                                : control.append(new ControlRecord.PartitionerRevocation(partition, hash))
                                         .thenApply(offset -> true));
             }
 

@@ -10,6 +10,7 @@ import dev.attest.task.PhaseName;
 import dev.attest.task.TaskActivity;
 import dev.attest.task.TaskContext;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,9 @@ final class ProgressWatch {
     private static final long UNKNOWN_LAG = -1;
     private static final Stall UNEXPLAINED =
             new Stall(Stall.Cause.UNKNOWN, "the input has records, and the task does not commit them", 0);
+
+    private static final Set<Stall.Cause> APPEND_WAITS =
+            Set.of(Stall.Cause.FENCE_PENDING, Stall.Cause.SUSPENDED, Stall.Cause.UNKNOWN);
 
     private final int partition;
     private final TaskContext context;
@@ -75,6 +79,15 @@ final class ProgressWatch {
         Stall blocker = nowMs - threadTimeMs >= MIN_STALL_MS ? describeHang(activity) : activity.blocker();
         if (blocker == null && (measuredLag > 0 || report.inputLag() > 0 || report.phase() != PhaseName.RUNNING)) {
             blocker = UNEXPLAINED;
+        }
+        if (blocker != null
+                && APPEND_WAITS.contains(blocker.cause())
+                && context.log().isAppendThrottled()) {
+            blocker = new Stall(
+                    Stall.Cause.THROTTLED,
+                    "a Kafka quota delays this worker's appends; " + blocker.detail(),
+                    blocker.durationMs(),
+                    blocker.isMovable());
         }
         if (blocker == null || !isOwner) {
             pendingSinceMs = Long.MAX_VALUE;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.runtime.Clock;
@@ -54,6 +55,37 @@ class ClusterChangeTest {
         long nowMs = scheduler.getEpochMs() + 5 * HOUR_MS;
         appendInput(0, "a", nowMs);
         assertThat(readResults(0)).containsExactly("a=1@1", "a=2@" + nowMs);
+    }
+
+    /** The task cannot tell an empty changelog from one that has lost the commits from which it reported a hash. */
+    @Test
+    void taskWithoutCommitsRevokesEachHashThatAKeyContradicts() {
+        ApplicationProgram program = new ApplicationProgram(
+                Application.builder()
+                        .addStore(Fixtures.TABLE)
+                        .checkPartitioning(Partitioner.LEARNED, Fixtures.TABLE, key -> key.getBytes(UTF_8))
+                        .addInput(
+                                Fixtures.INPUT,
+                                task -> record -> task.getPartitionCheck()
+                                        .addKey(record.requireKey().getBytes(UTF_8)))
+                        .build(),
+                TestDriver.APPLICATION_ID);
+        cluster.createTopics(program.getTopics(), PARTITION_COUNT, 1 << 20);
+        DriverWorker worker = new DriverWorker(program, scheduler, scheduler, cluster, new SimulatedDisk(0));
+        scheduler.runUntil(() -> worker.isSettled(PARTITION_COUNT), 200_000);
+        String key = IntStream.range(0, 1_000)
+                .mapToObj(Integer::toString)
+                .filter(candidate -> Partitioner.HASHES.stream()
+                        .allMatch(hash -> (hash.selectPartition(candidate.getBytes(UTF_8), PARTITION_COUNT) == 0)
+                                == (hash == Partitioner.CRC32)))
+                .findFirst()
+                .orElseThrow();
+        appendInput(0, key, 1);
+        scheduler.runFor(10_000);
+        assertThat(cluster.getPartition(program.getTopics().getControl()).readCommitted(0))
+                .map(record -> new String(record.key(), UTF_8))
+                .filteredOn(name -> name.startsWith("partitioner/"))
+                .containsExactlyInAnyOrder("partitioner/0/murmur2", "partitioner/0/fnv1a");
     }
 
     @ParameterizedTest

@@ -33,6 +33,7 @@ class PriorityInputTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
+    private boolean hasBarrier = true;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -75,8 +76,10 @@ class PriorityInputTest {
         assertThat(readResults()).containsExactly(hasPriority ? "found" : "missing");
     }
 
-    @Test
-    void offsetThatADeposedLeaderReportsLetsNoLookupOvertake() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void offsetThatADeposedLeaderReportsLetsNoLookupOvertake(boolean createsBarrier) {
+        hasBarrier = createsBarrier;
         DriverWorker worker = startWorker(createProgram(() -> true));
         scheduler.runFor(SETTLE_TIME_MS);
         SimulatedPartition rows = cluster.getPartition(new TopicPartition(ROWS.name(), 0));
@@ -113,7 +116,7 @@ class PriorityInputTest {
                 .hasMessageContainingAll("hasPriority() of topic rows", "injected");
     }
 
-    private static Application createApplication(BooleanSupplier hasPriority) {
+    private Application createApplication(BooleanSupplier hasPriority) {
         return Application.builder()
                 .addStore(TABLE)
                 .addOutput(OUTPUT)
@@ -135,7 +138,7 @@ class PriorityInputTest {
 
                     @Override
                     public byte[] createBarrier() {
-                        return new byte[0];
+                        return hasBarrier ? new byte[0] : null;
                     }
 
                     @Override

@@ -1,5 +1,6 @@
 package dev.attest.bench.recovery;
 
+import dev.attest.api.Partitioner;
 import dev.attest.log.LogDescription;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Request;
@@ -32,7 +33,7 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
     }
 
     @Override
-    public Request<Boolean> revokePartitioner(int partition) {
+    public Request<Boolean> revokePartitioner(int partition, Partitioner hash) {
         return createAnswer(true);
     }
 

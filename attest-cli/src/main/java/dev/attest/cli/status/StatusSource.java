@@ -43,7 +43,7 @@ public final class StatusSource implements AutoCloseable {
                 List<CompletableFuture<OffsetRange>> ranges = status.tasks().stream()
                         .map(task -> log.getOffsets(new TopicPartition(changelog, task.partition())))
                         .toList();
-                return StatusView.createView(
+                StatusView view = StatusView.createView(
                         applicationId,
                         status,
                         partition -> ranges.get(partition).join().start(),
@@ -55,6 +55,12 @@ public final class StatusSource implements AutoCloseable {
                                         .filter(task -> !TaskRow.isAdvancing(task))
                                         .map(ClusterStatus.Task::partition)
                                         .toList()));
+                return view.tasks().stream().anyMatch(TaskRow::isOwnerSilent)
+                                && log.probeProducerQuota(Topics.createInternal(applicationId)
+                                                .getHeartbeat())
+                                        .join()
+                        ? view.withExceededQuota()
+                        : view;
             });
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

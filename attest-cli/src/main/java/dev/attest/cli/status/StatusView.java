@@ -50,6 +50,17 @@ public record StatusView(String applicationId, UpgradeStatus upgrade, List<Worke
         return new StatusView(applicationId, status.upgrade(), workers, tasks);
     }
 
+    /** Returns this view with a quota as the cause of every missing heartbeat of an owner. */
+    StatusView withExceededQuota() {
+        return new StatusView(
+                applicationId,
+                upgrade,
+                workers,
+                tasks.stream()
+                        .map(task -> task.isOwnerSilent() ? task.withExceededQuota() : task)
+                        .toList());
+    }
+
     public long countRunningTasks() {
         return tasks.stream().filter(TaskRow::isRunning).count();
     }

@@ -29,6 +29,8 @@ public record TaskRow(
         long diskBytes,
         boolean isPartitioningUnchecked,
         List<Standby> standbys) {
+    private static final String WORKER_DOWN = "WORKER_DOWN";
+
     /** A copy that follows the changelog. {@code changelogLag} is -1 if unknown. */
     public record Standby(
             String worker,
@@ -75,6 +77,28 @@ public record TaskRow(
                                         && copy.report().isCaughtUpStandby(),
                                 copy.report() == null ? null : copy.report().transfer()))
                         .toList());
+    }
+
+    boolean isOwnerSilent() {
+        return phase.equals(WORKER_DOWN);
+    }
+
+    TaskRow withExceededQuota() {
+        Stall throttled = new Stall(
+                Stall.Cause.THROTTLED,
+                "this Kafka user exceeds a producer quota, which holds back heartbeats; the task's worker can also be down",
+                -1);
+        return new TaskRow(
+                partition,
+                phase,
+                worker,
+                verdict,
+                inputLag,
+                throttled,
+                restoredPercent,
+                diskBytes,
+                isPartitioningUnchecked,
+                standbys);
     }
 
     public boolean isRunning() {
@@ -129,7 +153,7 @@ public record TaskRow(
 
     private static String getPhase(ClusterStatus.Copy copy) {
         if (copy.worker() == null) {
-            return "WORKER_DOWN";
+            return WORKER_DOWN;
         }
         return copy.report() == null ? "ASSIGNED" : copy.report().phase().name();
     }

@@ -4,27 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.config.AttestConfig;
 import dev.attest.faults.log.VirtualCluster.Treatment;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.log.Log;
+import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -138,6 +145,56 @@ class ProtocolFaultIT {
             workload.waitForProgress();
             assertThatThrownBy(workload::verifyResults).hasMessageContaining("appended values");
         }
+    }
+
+    @Test
+    void endOffsetsNeverComeFromADeposedLeader() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            TopicPartition input = fixture.getInput(0);
+            fixture.waitFor(log.append(input, null, new byte[1]));
+            assertThat(fixture.waitFor(log.getHighWatermark(input))).isEqualTo(1);
+            int leaderId = cluster.view.getLeader(0);
+            cluster.staleViews.put(leaderId, cluster.view);
+            cluster.fenceBroker(leaderId);
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                List<Long> offsets = List.of(log.getHighWatermark(input), log.getStableOffset(input)).stream()
+                        .map(lookup -> lookup.exceptionally(failure -> -1L).join())
+                        .toList();
+                assertThat(offsets).doesNotContain(0L);
+                return offsets.equals(List.of(1L, 1L));
+            });
+        }
+    }
+
+    @Test
+    void fenceCountsOnlyWithinOneLeaderEpochOfItsCoordinator() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            UUID sessionId = UUID.randomUUID();
+            fixture.waitFor(fixture.openLog().openWriter(sessionId));
+            AtomicInteger remainingElectionCount = new AtomicInteger(5);
+            cluster.treatments = api -> {
+                if ((api == ApiKeys.END_TXN || api == ApiKeys.INIT_PRODUCER_ID)
+                        && remainingElectionCount.getAndDecrement() > 0) {
+                    // Every leader is elected again, and no request fails.
+                    cluster.fenceBroker(VirtualCluster.NO_BROKER);
+                }
+                return Treatment.NONE;
+            };
+            fixture.waitFor(log.fence(sessionId));
+            assertThat(remainingElectionCount)
+                    .as("elections left at the last write of the fence")
+                    .hasNegativeValue();
+        }
+    }
+
+    private static Log connectLog(KafkaFixture fixture, VirtualCluster cluster) {
+        Map<String, Object> settings = new HashMap<>(fixture.settings);
+        settings.put(AttestConfig.BOOTSTRAP_SERVERS, "127.0.0.1:" + cluster.bootstrapPort);
+        return KafkaLog.connect(AttestConfig.of(settings), fixture.topics.applicationId());
     }
 
     private static VirtualCluster createCluster() {

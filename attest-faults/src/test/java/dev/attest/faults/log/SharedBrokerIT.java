@@ -30,10 +30,14 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Other tenants and quotas on a broker whose markers the sessions confirm. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SharedBrokerIT {
     private static LocalCluster cluster;
 
@@ -104,6 +108,29 @@ class SharedBrokerIT {
                     .untilAsserted(
                             () -> assertThat(worker.readLog()).containsPattern("has not advanced for .*THROTTLED"));
             setProducerByteRate(null);
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void exhaustedQuotaIsNamedByTheStatusAndByAStartingWorker(@TempDir Path directory) {
+        try (PaymentsJob job =
+                new PaymentsJob(cluster, directory, "exhausted", 2, Duration.ofDays(7), Workload.DEFAULT)) {
+            job.startWorker();
+            job.waitForRunningTasks(status -> true);
+            setProducerByteRate(10_000.0);
+            TopicPartition output = new TopicPartition(job.getOutputTopic(), 0);
+            exceedQuota(output);
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(job.runCommand("status").output())
+                            .contains("THROTTLED", "holds back heartbeats"));
+            ChildProcess starting = job.startWorker();
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInterval(Duration.ofSeconds(2))
+                    .untilAsserted(() -> {
+                        exceedQuota(output);
+                        assertThat(starting.readLog()).contains("THROTTLED");
+                    });
         }
     }
 

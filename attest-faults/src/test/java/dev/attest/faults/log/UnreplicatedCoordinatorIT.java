@@ -156,6 +156,16 @@ class UnreplicatedCoordinatorIT {
         assertThat(describeSession().producerEpoch()).isEqualTo(epoch + 1);
     }
 
+    @Test
+    void clockOfABrokerThatLeadsNoPartitionOfTheApplicationIsRead() {
+        electCoordinator(2);
+        var probes = await().until(() -> log.createClockProbes().join(), found -> found.containsKey(2));
+        waitForState(TransactionState.COMPLETE_COMMIT);
+        long startMs = System.currentTimeMillis();
+        long timeMs = fixture.waitFor(probes.get(2).get());
+        assertThat(timeMs).isBetween(startMs, System.currentTimeMillis());
+    }
+
     private static void assertNoSuccess(List<CompletableFuture<?>> futures) {
         await().pollDelay(OBSERVATION_TIME).forever().until(() -> true);
         assertThat(futures)

@@ -27,7 +27,7 @@ final class VirtualCluster implements AutoCloseable {
     static final int BROKER_COUNT = 3;
     static final int NO_BROKER = -1;
 
-    private static final List<Integer> ALL_IDS =
+    static final List<Integer> ALL_IDS =
             IntStream.range(0, BROKER_COUNT).boxed().toList();
 
     /**

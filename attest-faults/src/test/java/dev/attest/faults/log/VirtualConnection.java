@@ -21,6 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -195,6 +196,16 @@ final class VirtualConnection {
                 topic.partitions()
                         .forEach(data -> data.setLeaderId(view.getLeader(data.partitionIndex()))
                                 .setLeaderEpoch(view.leaderEpoch()));
+            }
+        } else if (response instanceof DescribeTopicPartitionsResponse described) {
+            for (var topic : described.data().topics()) {
+                topic.partitions()
+                        .forEach(data -> data.setLeaderId(view.getLeader(data.partitionIndex()))
+                                .setLeaderEpoch(view.leaderEpoch())
+                                .setReplicaNodes(VirtualCluster.ALL_IDS)
+                                .setOfflineReplicas(VirtualCluster.ALL_IDS.stream()
+                                        .filter(id -> !view.liveIds().contains(id))
+                                        .toList()));
             }
         } else if (response instanceof FindCoordinatorResponse found) {
             int id = view.getCoordinator();

@@ -4,13 +4,13 @@ import dev.attest.log.fence.TransactionCoordinator.Description;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.NotCoordinatorException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /**
  * Owns the rule that a described state counts only after an acknowledged write.
  *
  * <p>An acknowledged append replicates every record before it. So a state is durable if one broker describes it,
- * acknowledges an append to the same log partition, and describes it again. The first description suffices unless that
- * broker is elected again before the append, and the second one unless it is elected again after it ({@code
+ * acknowledges an append to the same log partition, and describes it again, all in one leader epoch of that partition ({@code
  * journal/durable-fence.md}).
  */
 public final class DurableState {
@@ -21,9 +21,17 @@ public final class DurableState {
         return describeAfterWrite(coordinator, coordinator::appendProbe).thenApply(latest::equals);
     }
 
+    public static TopicAuthorizationException createAclError() {
+        return new TopicAuthorizationException(
+                "the outcome of a transaction cannot be confirmed without the ACL Describe on topic __transaction_state");
+    }
+
     /** Fails unless the broker that answered the latest request also answers {@code write} and the description. */
     static CompletableFuture<Description> describeAfterWrite(
             TransactionCoordinator coordinator, Supplier<CompletableFuture<?>> write) {
+        if (!coordinator.canSeeElections()) {
+            return CompletableFuture.failedFuture(createAclError());
+        }
         long interruptionCount = coordinator.getInterruptionCount();
         return write.get()
                 .thenCompose(unused -> coordinator.describeTransaction())

@@ -70,8 +70,8 @@ public final class SessionFencer {
     /** Gives false if another attempt is needed. */
     private CompletableFuture<Boolean> tryFence(Description session) {
         lastDescription = session;
-        if (session.epoch() == Short.MAX_VALUE) {
-            return tryFenceAtLastEpoch(session);
+        if (session.epoch() == Short.MAX_VALUE || !coordinator.canSeeElections()) {
+            return tryFenceByInitialization(session);
         }
         return switch (session.state()) {
             // An initialization can have erased an outcome, and an abort would then suggest a wrong one.
@@ -82,8 +82,11 @@ public final class SessionFencer {
         };
     }
 
-    /** No abort can raise this epoch. An initialization replaces the producer ID, but only between transactions. */
-    private CompletableFuture<Boolean> tryFenceAtLastEpoch(Description session) {
+    /**
+     * For the last epoch, which no abort can raise, and for a client that cannot prove an abort durable. An initialization
+     * is always a write, and replaces an exhausted producer ID, but only between transactions.
+     */
+    private CompletableFuture<Boolean> tryFenceByInitialization(Description session) {
         return switch (session.state()) {
             case EMPTY, COMPLETE_COMMIT, COMPLETE_ABORT -> initializeProducer();
             case ONGOING -> coordinator.abortTransaction(session).thenApply(unused -> false);

@@ -24,8 +24,11 @@ public interface TransactionCoordinator {
     /** Appends a record for another ID to the same partition of the transaction log, and waits for its replication. */
     CompletableFuture<?> appendProbe();
 
-    /** Grows with each failed request, and whenever a request goes to another broker than its predecessor. */
+    /** Grows with each failed request, each change of the broker, and each description that follows an election. */
     long getInterruptionCount();
+
+    /** Returns whether the last description had the leader epoch of the transaction log, which needs an ACL. */
+    boolean canSeeElections();
 
     /** Completes after {@code delayMs}. */
     CompletableFuture<?> createDelay(long delayMs);

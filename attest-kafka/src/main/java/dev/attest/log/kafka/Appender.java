@@ -48,10 +48,12 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
 
     private final RequestLoop loop;
     private final String topic;
+    private final ProducerQuota quota;
     private final RequestLoop.Policy policy;
     private final AtomicLong sendTimeMs = new AtomicLong(Long.MIN_VALUE);
 
-    Appender(RequestLoop loop, String topic, int connectionIndex) {
+    Appender(RequestLoop loop, String topic, int connectionIndex, ProducerQuota quota) {
+        this.quota = quota;
         this.loop = loop;
         this.topic = topic;
         policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ false);
@@ -123,6 +125,7 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
 
     @Override
     public Function<Append, AppendResult> readResponse(List<Append> appends, AbstractResponse response) {
+        quota.recordAppend(topic, response.throttleTimeMs());
         Map<Integer, PartitionProduceResponse> results = new HashMap<>();
         ((ProduceResponse) response)
                 .data()

@@ -53,7 +53,8 @@ final class ClusterInspector {
     }
 
     CompletableFuture<ClusterState> describeCluster(List<String> topicNames) {
-        var brokers = getMetadata(List.of()).thenApply(metadata -> List.copyOf(metadata.brokers()));
+        var metadata = getMetadata(List.of(ClusterState.TRANSACTION_LOG));
+        var brokers = metadata.thenApply(response -> List.copyOf(response.brokers()));
         var features = getFeatures(Route.ANY_BROKER, loop.getDefaultPolicy());
         var metadataVersions = brokers.thenCompose(this::getMetadataVersions);
         var topics = describeTopics(
@@ -68,7 +69,8 @@ final class ClusterInspector {
                     metadataVersions.join().isEmpty()
                             ? new TreeMap<>(Map.of(-1, getMetadataVersion(features.join())))
                             : metadataVersions.join(),
-                    topics.join());
+                    topics.join(),
+                    metadata.join().errors().get(ClusterState.TRANSACTION_LOG) != Errors.TOPIC_AUTHORIZATION_FAILED);
         });
     }
 

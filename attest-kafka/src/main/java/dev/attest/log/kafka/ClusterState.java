@@ -15,7 +15,8 @@ record ClusterState(
         List<Node> brokers,
         int transactionVersion,
         NavigableMap<Integer, Short> metadataVersions,
-        NavigableMap<String, TopicState> topics) {
+        NavigableMap<String, TopicState> topics,
+        boolean mayDescribeTransactionLog) {
     static final String TRANSACTION_LOG = "__transaction_state";
 
     /** The highest {@code metadata.version} of Kafka 4.2. */

@@ -15,8 +15,10 @@ import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.CoordinatorClocks;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
 import dev.attest.log.kafka.protocol.DiscardingEncoder;
+import dev.attest.log.kafka.protocol.LeaderConfirmation;
 import dev.attest.log.kafka.protocol.OffsetLookup;
 import dev.attest.log.kafka.protocol.ProducerThrottle;
 import dev.attest.log.kafka.protocol.RequestLoop;
@@ -49,6 +51,7 @@ public final class KafkaLog implements Log {
     private static final int BACKGROUND_CONNECTION = 2;
 
     private static final int CONTROLLER_CONNECTION = 3;
+    private static final int QUOTA_CONNECTION = 4;
     private static final long CREATION_TIMEOUT_MS = 2_000;
     private static final long CLOSE_TIMEOUT_MS = 500;
 
@@ -64,10 +67,12 @@ public final class KafkaLog implements Log {
     private final ClusterInspector inspector;
     private final PartitionCountCheck partitionCounts;
     private final OffsetPublisher offsetPublisher;
+    private final ProducerQuota quota = new ProducerQuota();
     private final Map<String, Appender> appenders = new HashMap<>();
     private @Nullable RequestLoop appendLoop;
 
     private final Map<String, Integer> maxMessageBytes = new ConcurrentHashMap<>();
+    private final Map<String, Integer> minInSyncCounts = new ConcurrentHashMap<>();
     private final Set<Client> children = ConcurrentHashMap.newKeySet();
     private boolean isClosed;
 
@@ -139,6 +144,16 @@ public final class KafkaLog implements Log {
         return Futures.translateFailure(
                 "append to " + partition,
                 () -> getAppender(partition.topic()).append(partition.partition(), timestampMs, key, value));
+    }
+
+    @Override
+    public boolean isAppendThrottled() {
+        return quota.isExceeded();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probeProducerQuota(TopicPartition partition) {
+        return quota.probeLeader(requests, QUOTA_CONNECTION, partition).exceptionally(failure -> false);
     }
 
     @Override
@@ -231,7 +246,27 @@ public final class KafkaLog implements Log {
     public CompletableFuture<Long> getStableOffset(TopicPartition partition) {
         return Futures.translateFailure(
                 "find the last stable offset of " + partition,
-                () -> OffsetLookup.LAST_STABLE.getOffset(requests, partition));
+                () -> getConfirmedOffset(OffsetLookup.LAST_STABLE, partition));
+    }
+
+    @Override
+    public CompletableFuture<Long> getHighWatermark(TopicPartition partition) {
+        return Futures.translateFailure(
+                "find the high watermark of " + partition,
+                () -> getConfirmedOffset(OffsetLookup.HIGH_WATERMARK, partition));
+    }
+
+    private CompletableFuture<Long> getConfirmedOffset(OffsetLookup lookup, TopicPartition partition) {
+        return LeaderConfirmation.confirmLeader(requests, partition, minInSyncCounts.getOrDefault(partition.topic(), 1))
+                .thenCompose(confirmed -> lookup.getOffset(requests, partition));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Supplier<CompletableFuture<Long>>>> createClockProbes() {
+        return Futures.translateFailure(
+                "find the transaction coordinators",
+                () -> new CoordinatorClocks(requests, BACKGROUND_CONNECTION)
+                        .createProbes(topics.getTransactionalId(UUID.randomUUID()) + "-clock-"));
     }
 
     @Override
@@ -329,6 +364,8 @@ public final class KafkaLog implements Log {
 
     private synchronized void acceptCluster(ClusterState cluster) {
         cluster.topics().values().forEach(this::recordMaxMessageBytes);
+        cluster.topics()
+                .forEach((name, topic) -> minInSyncCounts.put(name, (int) topic.getNumber("min.insync.replicas")));
         if (cluster.canSkipMarkers() && markerGuard == null && !isClosed) {
             List<TopicPartition> partitions = cluster.selectTopics(listTransactionalTopics()).stream()
                     .flatMap(topic -> IntStream.range(0, topic.getPartitionCount())
@@ -359,7 +396,7 @@ public final class KafkaLog implements Log {
 
     private synchronized Appender getAppender(String topic) {
         int connectionIndex = appenders.size() + 1;
-        return appenders.computeIfAbsent(topic, unused -> new Appender(getAppendLoop(), topic, connectionIndex));
+        return appenders.computeIfAbsent(topic, unused -> new Appender(getAppendLoop(), topic, connectionIndex, quota));
     }
 
     /** Appends have their own loop because they use the producer's settings. */

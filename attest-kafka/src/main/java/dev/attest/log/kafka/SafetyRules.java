@@ -34,6 +34,10 @@ final class SafetyRules {
                     "Every broker must be Kafka 4.1 or later, which accepts writes by topic ID; the highest supported metadata.version by broker is "
                             + cluster.metadataVersions());
         }
+        if (cluster.canSkipMarkers() && !cluster.mayDescribeTransactionLog()) {
+            violations.add("Kafka 4.3 and later need the ACL Describe on topic " + ClusterState.TRANSACTION_LOG
+                    + ": without it, a fence erases the outcome that the repair of a skipped marker needs");
+        }
         listWrittenTopics().forEach(topic -> checkReplication(topic, violations));
         for (TopicState topic :
                 cluster.selectTopics(Stream.concat(Stream.of(topics.getChangelog()), topics.managed().stream())

@@ -25,6 +25,7 @@ class SessionFencerTest {
                     case "abortTransaction" -> CompletableFuture.failedFuture(error.exception());
                     case "createDelay" -> CompletableFuture.completedFuture(nowMs.addAndGet((long) arguments[0]));
                     case "getInterruptionCount" -> 0L;
+                    case "canSeeElections" -> true;
                     case "getNowMs" -> nowMs.get();
                     default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -29,9 +29,13 @@ class SafetyRulesTest {
     })
     void classifiesBrokersByTheirHighestMetadataVersion(short version, int violationCount, boolean canSkipMarkers) {
         ClusterState cluster =
-                new ClusterState(List.of(), 2, new TreeMap<>(Map.of(0, (short) 29, 1, version)), new TreeMap<>());
+                new ClusterState(List.of(), 2, new TreeMap<>(Map.of(0, (short) 29, 1, version)), new TreeMap<>(), true);
         assertThat(new SafetyRules(cluster, TOPICS).findViolations()).hasSize(violationCount);
         assertThat(cluster.canSkipMarkers()).isEqualTo(canSkipMarkers);
+        ClusterState withoutAcl = new ClusterState(List.of(), 2, cluster.metadataVersions(), cluster.topics(), false);
+        assertThat(new SafetyRules(withoutAcl, TOPICS).findViolations())
+                .filteredOn(violation -> violation.contains("ACL Describe"))
+                .hasSize(canSkipMarkers ? 1 : 0);
     }
 
     @ParameterizedTest
@@ -56,7 +60,7 @@ class SafetyRulesTest {
                                 "message.timestamp.type",
                                 "LogAppendTime")));
         states.put(ClusterState.TRANSACTION_LOG, states.get("out"));
-        SafetyRules rules = new SafetyRules(new ClusterState(brokers, 2, new TreeMap<>(), states), TOPICS);
+        SafetyRules rules = new SafetyRules(new ClusterState(brokers, 2, new TreeMap<>(), states, true), TOPICS);
         assertThat(rules.findViolations()).isEmpty();
         assertThat(rules.findWarnings())
                 .hasSize(expectedCount)

@@ -36,7 +36,7 @@ public final class SimulatedCluster {
 
     private record Topic(UUID id, List<SimulatedPartition> partitions, int maxRecordBytes) {}
 
-    private static final int BROKER_COUNT = 3;
+    static final int BROKER_COUNT = 3;
 
     private final Scheduler scheduler;
     private final List<SimulatedPeerNetwork> peerNetworks = new ArrayList<>();
@@ -176,6 +176,10 @@ public final class SimulatedCluster {
     /** Sets the wall-clock time, in milliseconds, by broker ID. */
     public void setBrokerClocks(IntToLongFunction brokerClocks) {
         this.brokerClocks = brokerClocks;
+    }
+
+    long getBrokerTimeMs(int brokerId) {
+        return brokerClocks.applyAsLong(brokerId);
     }
 
     long getLeaderTimeMs(TopicPartition partition) {

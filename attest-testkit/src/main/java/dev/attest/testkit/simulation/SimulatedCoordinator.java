@@ -48,6 +48,11 @@ final class SimulatedCoordinator implements TransactionCoordinator {
     }
 
     @Override
+    public boolean canSeeElections() {
+        return true;
+    }
+
+    @Override
     public CompletableFuture<?> createDelay(long delayMs) {
         CompletableFuture<Boolean> delay = new CompletableFuture<>();
         connection.scheduleInClient(delayMs, () -> delay.complete(true));

@@ -16,11 +16,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +159,27 @@ public final class SimulatedLog implements Log {
                 new Route(Route.Kind.ADMIN, partition),
                 DELIVERY_TIMEOUT_MS,
                 createLeaderHandler(partition, SimulatedPartition::getLastStableOffset));
+    }
+
+    @Override
+    public CompletableFuture<Long> getHighWatermark(TopicPartition partition) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, leader -> leader.getOffsets().end()));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Supplier<CompletableFuture<Long>>>> createClockProbes() {
+        Map<Integer, Supplier<CompletableFuture<Long>>> probes = new TreeMap<>();
+        IntStream.range(0, SimulatedCluster.BROKER_COUNT)
+                .forEach(brokerId -> probes.put(
+                        brokerId,
+                        () -> connection.call(
+                                new Route(Route.Kind.ADMIN, "clock"),
+                                DELIVERY_TIMEOUT_MS,
+                                () -> cluster.getBrokerTimeMs(brokerId))));
+        return CompletableFuture.completedFuture(probes);
     }
 
     @Override

@@ -72,6 +72,7 @@ final class BrokerFetcher {
     private final Executor completions;
     private final FetchSessionHandler session;
     private final PollPacer pacer;
+    private final FetchSizeLimit sizeLimit = new FetchSizeLimit();
     private boolean isShortPolling;
     private boolean isFetchingDeferredInput;
     private int timeoutCount;
@@ -241,7 +242,7 @@ final class BrokerFetcher {
                         /* minBytes= */ 1,
                         partitions)
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
-                .setMaxBytes(maxBytes);
+                .setMaxBytes(sizeLimit.limitRequest(maxBytes));
     }
 
     /** A leader redirects a request with a rack to a follower without validating its positions. */
@@ -271,6 +272,7 @@ final class BrokerFetcher {
             return;
         }
         long fetchedBytes = handler.handleFetch(demands, fetched);
+        sizeLimit.recordResponse(fetchedBytes, fetched.throttleTimeMs());
         if (kind == FetchKind.DEFERRED_INPUT && fetchedBytes > 0) {
             // The next deferral is expected within this interval.
             pacer.startInterval(response.receivedTimeMs());

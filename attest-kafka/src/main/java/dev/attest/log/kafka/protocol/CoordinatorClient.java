@@ -1,11 +1,13 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.fence.DurableState;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -135,21 +137,37 @@ final class CoordinatorClient {
 
     /**
      * A coordinator accepts a repeated commit from its memory, without a write. So the answer is only a description, and
-     * the rule of {@link dev.attest.log.fence.DurableState} applies.
+     * the rule of {@link DurableState} applies.
      */
     private AbstractResponse confirmCommit(Node target, AbstractRequest.Builder<?> commit)
             throws IOException, InterruptedException {
+        int epoch = readLeaderEpoch(target);
+        AbstractResponse response = sendRequest(target, commit);
         sendRequest(
                 target,
                 ReplicationProbe.createRequest(
                         transactionalId, config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG)));
-        return sendRequest(target, commit);
+        if (readLeaderEpoch(target) != epoch) {
+            throw new NotCoordinatorException("the transaction coordinator was elected again");
+        }
+        return response;
+    }
+
+    private int readLeaderEpoch(Node target) throws IOException, InterruptedException {
+        return ReplicationProbe.readEpoch(
+                        connections.call(() -> selectConnection(target), ReplicationProbe.createEpochRequest()),
+                        transactionalId)
+                .orElseThrow(DurableState::createAclError);
+    }
+
+    /** A byte quota does not apply to the coordinator's requests, but it mutes the connection that carries the batches. */
+    private Node selectConnection(Node target) {
+        return BrokerConnections.getConnection(target, throttle.getRemainingMs() > 0 ? 1 : 0);
     }
 
     private AbstractResponse sendRequest(Node target, AbstractRequest.Builder<?> request)
             throws IOException, InterruptedException {
-        // A byte quota does not apply to this request, but it mutes the connection that carries the batches.
-        Node connection = BrokerConnections.getConnection(target, throttle.getRemainingMs() > 0 ? 1 : 0);
+        Node connection = selectConnection(target);
         AbstractResponse response = connections.call(() -> connection, request);
         for (Errors error : response.errorCounts().keySet()) {
             // Another partition of the request has the cause.

@@ -2,11 +2,13 @@ package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.fence.TransactionCoordinator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -49,6 +51,31 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
 
     @Override
     public CompletableFuture<Description> describeTransaction() {
+        // The epoch must be the earlier answer of the same broker. On one connection it normally is, at no further
+        // round trip.
+        CompletableFuture<Long> countAtEpoch = loop.call(
+                route,
+                readPolicy,
+                ReplicationProbe.createEpochRequest(),
+                response -> route.recordEpoch(ReplicationProbe.readEpoch(response, transactionalId)));
+        return requestDescription()
+                .thenCompose(description -> countAtEpoch.getNow(-1L) == getInterruptionCount()
+                        ? CompletableFuture.completedFuture(description)
+                        : countAtEpoch.thenCompose(count -> requestDescription().thenApply(repeated -> {
+                            if (count != getInterruptionCount()) {
+                                throw new NotCoordinatorException(
+                                        "the transaction coordinator changed during a description");
+                            }
+                            return repeated;
+                        })));
+    }
+
+    @Override
+    public boolean canSeeElections() {
+        return route.lastEpoch.isPresent();
+    }
+
+    private CompletableFuture<Description> requestDescription() {
         DescribeTransactionsRequest.Builder request = new DescribeTransactionsRequest.Builder(
                 new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId)));
         return loop.call(route, readPolicy, request, KafkaTransactionCoordinator::readDescription);
@@ -125,9 +152,17 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
         final AtomicLong interruptionCount = new AtomicLong();
         private final Route delegate;
         private int lastBrokerId = -1;
+        volatile OptionalInt lastEpoch = OptionalInt.empty();
 
         CountingRoute(Route delegate) {
             this.delegate = delegate;
+        }
+
+        /** Returns the interruption count, including a change of the epoch. */
+        long recordEpoch(OptionalInt epoch) {
+            boolean hasChanged = !epoch.equals(lastEpoch);
+            lastEpoch = epoch;
+            return interruptionCount.addAndGet(hasChanged ? 1 : 0);
         }
 
         @Override

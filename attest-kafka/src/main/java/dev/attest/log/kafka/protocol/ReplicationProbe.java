@@ -1,10 +1,18 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Utils;
 
-/** A write to the log partition of a transactional ID that leaves the state of that ID unchanged. */
+/** Requests about the log partition of a transactional ID: a write that leaves that ID unchanged, and its leader epoch. */
 final class ReplicationProbe {
     /** The multiplier of {@link String#hashCode}. */
     private static final int RADIX = 31;
@@ -13,6 +21,26 @@ final class ReplicationProbe {
     private static final int DIGIT_COUNT = 7;
 
     private ReplicationProbe() {}
+
+    static MetadataRequest.Builder createEpochRequest() {
+        return new MetadataRequest.Builder(
+                List.of(Topic.TRANSACTION_STATE_TOPIC_NAME), /* allowAutoTopicCreation= */ false);
+    }
+
+    /** Returns the leader epoch of the log partition of {@code transactionalId}, or empty without the ACL for it. */
+    static OptionalInt readEpoch(AbstractResponse response, String transactionalId) {
+        var topic = ((MetadataResponse) response).data().topics().find(Topic.TRANSACTION_STATE_TOPIC_NAME);
+        Errors error = Errors.forCode(topic.errorCode());
+        if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+            return OptionalInt.empty();
+        }
+        error.maybeThrow();
+        int index = Utils.abs(transactionalId.hashCode()) % topic.partitions().size();
+        return topic.partitions().stream()
+                .filter(partition -> partition.partitionIndex() == index)
+                .mapToInt(partition -> partition.leaderEpoch())
+                .findFirst();
+    }
 
     /** The coordinator waits for the replication for at most {@code transactionTimeoutMs}. */
     static InitProducerIdRequest.Builder createRequest(String transactionalId, int transactionTimeoutMs) {

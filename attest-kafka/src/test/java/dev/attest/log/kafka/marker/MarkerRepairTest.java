@@ -47,6 +47,7 @@ class MarkerRepairTest {
                 new Class<?>[] {TransactionCoordinator.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
                     case "describeTransaction" -> CompletableFuture.completedFuture(description);
+                    case "canSeeElections" -> true;
                     case "appendProbe" -> probe;
                     case "getInterruptionCount" -> interruptionCount;
                     default -> throw new UnsupportedOperationException(method.getName());

@@ -1,0 +1,24 @@
+package dev.attest.log.kafka.fetch;
+
+/**
+ * The size of one broker's responses under a consumer quota. A broker empties a response that would exceed the quota and
+ * charges nothing for it, so a large fetch can lose to the small ones of other clients for ever.
+ */
+final class FetchSizeLimit {
+    private static final int MIN_BYTES = 4 << 10;
+
+    private long limitBytes = Integer.MAX_VALUE;
+
+    /** Returns the size for the next request, at most {@code maxBytes}. */
+    int limitRequest(int maxBytes) {
+        return (int) Math.min(maxBytes, limitBytes);
+    }
+
+    void recordResponse(long fetchedBytes, int throttleMs) {
+        if (throttleMs > 0) {
+            limitBytes = MIN_BYTES;
+        } else {
+            limitBytes = Math.min(Integer.MAX_VALUE, limitBytes + fetchedBytes / 2);
+        }
+    }
+}
