@@ -28,10 +28,6 @@
   <dependencies>
     <dependency>
       <groupId>dev.attest</groupId>
-      <artifactId>attest-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.attest</groupId>
       <artifactId>attest-store</artifactId>
     </dependency>
     <dependency>

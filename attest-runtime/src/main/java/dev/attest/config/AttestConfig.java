@@ -365,6 +365,11 @@ public final class AttestConfig implements KafkaConfig {
         return getOverrides(KafkaScope.TOPIC);
     }
 
+    @Override
+    public ConfigurationException createException(String message) {
+        return new ConfigurationException(message);
+    }
+
     /** Returns all settings, with secrets redacted. */
     @Override
     public String toString() {

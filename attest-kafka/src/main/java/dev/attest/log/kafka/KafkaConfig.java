@@ -17,4 +17,13 @@ public interface KafkaConfig {
 
     /** Returns the settings with which internal topics are created. */
     Map<String, Object> getTopicSettings();
+
+    /** Returns the exception that tells the user of an invalid or unsafe setting of a client, a topic or the cluster. */
+    RuntimeException createException(String message);
+
+    default RuntimeException createException(String message, Throwable cause) {
+        RuntimeException exception = createException(message);
+        exception.initCause(cause);
+        return exception;
+    }
 }

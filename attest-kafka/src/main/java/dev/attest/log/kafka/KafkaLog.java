@@ -1,6 +1,5 @@
 package dev.attest.log.kafka;
 
-import dev.attest.config.ConfigurationException;
 import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -88,7 +87,7 @@ public final class KafkaLog implements Log {
             BrokerConnections connections = new BrokerConnections(requestConfig, BrokerConnections.CONNECT_TIMEOUT_MS);
             requests = new RequestLoop(() -> connections, requestConfig.getInt("default.api.timeout.ms"));
         } catch (KafkaException e) {
-            throw new ConfigurationException("Cannot create a Kafka client: " + Futures.describeError(e), e);
+            throw config.createException("Cannot create a Kafka client: " + Futures.describeError(e), e);
         }
         Futures.createThread("request", requests).start();
         coordinators = new CoordinatorPool(requests, settings.getTransactionTimeoutMs());
@@ -102,7 +101,8 @@ public final class KafkaLog implements Log {
     /**
      * Checks the cluster and the topics, and creates the missing internal topics. Blocks.
      *
-     * @throws ConfigurationException if the cluster is unreachable or unsafe, or an input or output topic is missing
+     * @throws RuntimeException from {@link KafkaConfig#createException} if the cluster is unreachable or unsafe, or
+     *     an input or output topic is missing
      */
     public static KafkaLog open(KafkaConfig config, Topics topics) {
         KafkaLog log = new KafkaLog(config, topics);

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka;
 
-import dev.attest.config.ConfigurationException;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import java.util.List;
@@ -44,7 +43,7 @@ final class Provisioner {
         List<TopicState> inputs = getUserTopics(cluster, topics.inputs(), "Input");
         getUserTopics(cluster, topics.outputs(), "Output");
         if (inputs.stream().map(TopicState::getPartitionCount).distinct().count() != 1) {
-            throw new ConfigurationException("Input topics must have the same partition count, but have "
+            throw config.createException("Input topics must have the same partition count, but have "
                     + inputs.stream()
                             .map(input -> input.getName() + "=" + input.getPartitionCount())
                             .toList());
@@ -72,7 +71,7 @@ final class Provisioner {
         }
         for (String name : userNames) {
             if (!cluster.topics().containsKey(name)) {
-                throw new ConfigurationException(role + " topic " + name + " does not exist; create it first");
+                throw config.createException(role + " topic " + name + " does not exist; create it first");
             }
         }
         return cluster.selectTopics(userNames);
@@ -116,7 +115,7 @@ final class Provisioner {
     private void requireSafe(ClusterState cluster) {
         List<String> violations = new SafetyRules(cluster, topics).findViolations();
         if (!violations.isEmpty()) {
-            throw new ConfigurationException(
+            throw config.createException(
                     "The Kafka cluster is unsafe for exactly-once processing:\n  " + String.join("\n  ", violations));
         }
     }
@@ -127,7 +126,7 @@ final class Provisioner {
         } catch (CompletionException e) {
             Throwable cause = Futures.unwrapCause(e);
             Object servers = config.getAdminSettings().get("bootstrap.servers");
-            throw new ConfigurationException(
+            throw config.createException(
                     "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describeError(cause)),
                     cause);
         }
