@@ -31,7 +31,7 @@ final class SafetyRules {
 
         if (cluster.metadataVersions().values().stream().anyMatch(version -> version < METADATA_VERSION_OF_KAFKA_4_1)) {
             violations.add(
-                    "Every broker must be Kafka 4.1 or later, which accepts writes by topic ID; the highest supported metadata.version by broker is "
+                    "Every broker must be Kafka 4.1 or later, or a transaction can commit into a topic that was deleted and created again; the highest supported metadata.version by broker is "
                             + cluster.metadataVersions());
         }
         if (cluster.canSkipMarkers() && !cluster.mayDescribeTransactionLog()) {
