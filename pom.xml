@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.attest</groupId>
   <artifactId>attest-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>attest</name>
   <description>An exactly-once stream processor on Apache Kafka with crash-verified local state.</description>
@@ -200,6 +200,35 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-clean-plugin</artifactId>
+          <version>3.5.0</version>
+          <executions>
+            <!-- The class path is lib/*, so it must not keep the jars of an earlier version. -->
+            <execution>
+              <id>remove-old-jars</id>
+              <phase>prepare-package</phase>
+              <goals>
+                <goal>clean</goal>
+              </goals>
+              <configuration>
+                <excludeDefaultDirectories>true</excludeDefaultDirectories>
+                <filesets>
+                  <fileset>
+                    <directory>${project.build.directory}</directory>
+                    <includes>
+                      <include>lib/attest-*-*.jar</include>
+                      <include>attest-*.tar.gz</include>
+                    </includes>
+                    <excludes>
+                      <exclude>**/*-${project.version}.*</exclude>
+                    </excludes>
+                  </fileset>
+                </filesets>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.5.0</version>

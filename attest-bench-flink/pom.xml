@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.attest</groupId>
     <artifactId>attest-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>attest-bench-flink</artifactId>
   <description>The payments job on Apache Flink, as a peer in the benchmarks.</description>
@@ -52,6 +52,9 @@
   <build>
     <finalName>attest-bench-flink</finalName>
     <plugins>
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.attest</groupId>
     <artifactId>attest-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>attest-bench</artifactId>
   <description>Benchmarks and the peer implementations.</description>
@@ -47,6 +47,9 @@
   <build>
     <finalName>attest-bench</finalName>
     <plugins>
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.attest</groupId>
     <artifactId>attest-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>attest-cli</artifactId>
   <description>The attest command.</description>
@@ -75,6 +75,9 @@
       </resource>
     </resources>
     <plugins>
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
