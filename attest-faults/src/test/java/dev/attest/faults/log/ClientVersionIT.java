@@ -32,6 +32,8 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -128,6 +130,14 @@ class ClientVersionIT {
                             .isEqualTo(category.isInstance(error.exception()));
                 }
             }
+        }
+    }
+
+    @Test
+    void libraryHidesNoClassOfTheClient() throws Exception {
+        try (JarFile jar = new JarFile(getJar(Log.class).toFile())) {
+            assertThat(jar.stream().map(JarEntry::getName).filter(name -> name.endsWith(".class")))
+                    .allMatch(name -> name.startsWith("dev/attest/") || name.startsWith("org/apache/kafka/attest/"));
         }
     }
 
