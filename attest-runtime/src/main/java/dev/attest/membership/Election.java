@@ -121,10 +121,6 @@ public final class Election {
         return latest.succession().indexOf(context.worker()) == 0;
     }
 
-    public boolean isBackupCoordinator() {
-        return latest.succession().indexOf(context.worker()) > 0;
-    }
-
     /** Returns whether this worker may write placements: it has recently read the control topic up to its own record. */
     public boolean hasLease(long nowMs) {
         return isCoordinator() && nowMs - readMs < timeoutMs;
@@ -196,7 +192,12 @@ public final class Election {
         }
         long silenceMs = membership.getEchoSentMs()
                 - Math.max(Math.max(readMs, membership.getLastOutageMs()), nowMs - membership.getObservedMs());
-        return liveCount == 0 || silenceMs >= timeoutMs + (liveCount - 1) * intervalMs;
+        return liveCount == 0
+                || silenceMs
+                        >= timeoutMs
+                                + (liveCount - 1) * intervalMs
+                                + membership.getStartAllowanceMs(
+                                        membership.expectMember(succession.get(0), nowMs), nowMs);
     }
 
     /** After a restart of the cluster, only the first directory of the succession that is back takes over at once. */

@@ -34,7 +34,7 @@ public final class Membership {
     private long lastJoinMs = Long.MIN_VALUE / 2;
     private long lastOutageMs = Long.MIN_VALUE / 2;
     private long commonStallMs = Long.MIN_VALUE / 2;
-    private long firstStartEndMs = Long.MIN_VALUE;
+    private long clusterStartEndMs;
     private long changeCount;
     private long endpointOffset = -1;
 
@@ -44,6 +44,7 @@ public final class Membership {
     public Membership(MembershipContext context, long selfStartMs) {
         this.context = context;
         this.selfStartMs = selfStartMs;
+        clusterStartEndMs = selfStartMs + context.timing().clusterStartMs();
         echoReadMs = context.clock().getMonotonicMs();
         intervalMs = context.settings().heartbeatIntervalMs();
         timeoutMs = context.settings().getHeartbeatTimeoutMs();
@@ -165,9 +166,9 @@ public final class Membership {
         echoSentMs = sentMs;
         echoReadMs = nowMs;
         nextDeadlineMs = Long.MAX_VALUE;
-        long allowanceMs = isFirstStart(nowMs) ? context.timing().allowanceMs() : 0;
+        detectClusterStart(nowMs);
         for (Member member : members.values()) {
-            long extensionMs = member.hasHeartbeat() ? allowanceMs : 0;
+            long extensionMs = getStartAllowanceMs(member, nowMs);
             if (member.deadlineMs + extensionMs <= sentMs) {
                 markDead(member, "no heartbeat for " + (timeoutMs + extensionMs) + " ms", nowMs);
             } else if (!member.isDead()) {
@@ -191,17 +192,24 @@ public final class Membership {
         }
     }
 
-    /**
-     * Until all tasks of a new application run, workers that share cores all load their classes and read the whole
-     * placement, and a false verdict delays the start more than a late true one.
-     */
-    private boolean isFirstStart(long nowMs) {
+    private void detectClusterStart(long nowMs) {
         if (context.control().getTask(0).placement() == null) {
-            firstStartEndMs = nowMs + context.timing().firstStartMs();
-        } else if (nowMs < firstStartEndMs && countRunningCopies() >= context.taskCount()) {
-            firstStartEndMs = nowMs;
+            clusterStartEndMs = nowMs + context.timing().clusterStartMs();
+        } else if (nowMs < clusterStartEndMs && countRunningCopies() >= context.taskCount()) {
+            clusterStartEndMs = nowMs;
         }
-        return nowMs < firstStartEndMs;
+    }
+
+    /**
+     * Extends the timeouts of a member that has started together with this worker, until all tasks run. Such workers all
+     * compile their code at once, and a false verdict delays the start more than a late true one.
+     */
+    long getStartAllowanceMs(Member member, long nowMs) {
+        return nowMs < clusterStartEndMs
+                        && member.hasHeartbeat()
+                        && member.getStartMs() > selfStartMs - context.timing().clusterStartMs()
+                ? context.timing().allowanceMs()
+                : 0;
     }
 
     private long countRunningCopies() {
@@ -261,7 +269,7 @@ public final class Membership {
     }
 
     /** Returns the time up to which the log is known to have worked. */
-    long getEchoSentMs() {
+    public long getEchoSentMs() {
         return echoSentMs;
     }
 

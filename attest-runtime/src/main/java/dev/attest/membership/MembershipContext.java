@@ -33,31 +33,6 @@ public record MembershipContext(
         RandomGenerator random,
         Scheduling scheduling,
         PeerNetwork peers) {
-    /** Describes a worker without a peer network. */
-    public MembershipContext(
-            OwnershipContext ownership,
-            WorkerSettings settings,
-            Topics topics,
-            int taskCount,
-            Log log,
-            Supplier<WorkerReport> report,
-            Supplier<LogDescription> description,
-            Clock clock,
-            RandomGenerator random,
-            Scheduling scheduling) {
-        this(
-                ownership,
-                settings,
-                topics,
-                taskCount,
-                log,
-                report,
-                description,
-                clock,
-                random,
-                scheduling,
-                PeerNetwork.DISABLED);
-    }
 
     public MembershipSettings timing() {
         return MembershipSettings.DEFAULT;

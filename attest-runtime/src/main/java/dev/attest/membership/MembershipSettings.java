@@ -6,8 +6,8 @@ package dev.attest.membership;
  * @param detailsIntervalMs the longest interval between two heartbeats with details
  * @param leaderIntervalMs the interval of leader heartbeats
  * @param startupMs the age up to which a process may be the restart of another, and is a poor backup coordinator
- * @param allowanceMs the most that the failure timeout is extended, after an outage of the log or at the first start
- * @param firstStartMs the longest time after the first placement for which that extension applies
+ * @param allowanceMs the most that the failure timeout is extended, after an outage of the log or while the cluster starts
+ * @param clusterStartMs the longest time after a start, or the first placement, for which that extension applies
  * @param scoreHalfLifeMs the half-life of a {@link FailureScore}; a dead member is remembered for two
  * @param probeTimeoutMs the time without an answer after which a {@link BrokerProbe} calls a broker unreachable
  * @param maxHeartbeatRate the heartbeats per second that all watched workers share
@@ -18,7 +18,7 @@ public record MembershipSettings(
         long leaderIntervalMs,
         long startupMs,
         long allowanceMs,
-        long firstStartMs,
+        long clusterStartMs,
         long scoreHalfLifeMs,
         long probeTimeoutMs,
         int maxHeartbeatRate,

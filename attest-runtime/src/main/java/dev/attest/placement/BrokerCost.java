@@ -159,8 +159,7 @@ final class BrokerCost {
                 .filter(entry -> entry.group == group && draft.canMove(entry, receiver))
                 .filter(entry -> mayTransfer || draft.isSmall(entry) || draft.hasCopy(entry, receiver))
                 .sorted(Comparator.<Entry, Boolean>comparing(entry -> !draft.hasCopy(entry, receiver))
-                        .thenComparingInt(entry ->
-                                donor.countTasksWithReplicasOf(entry) - receiver.countTasksWithReplicasOf(entry)))
+                        .thenComparingInt(receiver::countNewReplicas))
                 .toList();
     }
 

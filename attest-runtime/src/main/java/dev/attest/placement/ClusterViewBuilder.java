@@ -126,7 +126,8 @@ final class ClusterViewBuilder {
 
     /** Decides whether placing a task now would move or rebuild it needlessly. Control records name {@code named}. */
     private Startup detectStartup(Set<Member> named, List<Member> live, long nowMs) {
-        long gapMs = nowMs - membership.getLastJoinMs();
+        // A long step of this worker is no gap between joins.
+        long gapMs = membership.getEchoSentMs() - membership.getLastJoinMs();
         if (membership.getObservedMs() >= settings.maxStartupMs() || gapMs >= settings.maxJoinGapMs()) {
             return Startup.COMPLETE;
         }

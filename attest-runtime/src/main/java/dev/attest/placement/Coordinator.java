@@ -5,9 +5,7 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
-import dev.attest.placement.ClusterView.Startup;
 import dev.attest.placement.TargetPlanner.Scope;
-import dev.attest.placement.WorkerView.Status;
 import dev.attest.runtime.Clock;
 import dev.attest.task.CopyReport;
 import java.util.List;
@@ -26,8 +24,6 @@ final class Coordinator {
     /** A sole worker reconciles this much less often, because no change of phase can move a task. */
     private static final int SOLE_WORKER_INTERVAL_FACTOR = 8;
 
-    private static final int WARM_UP_GROWTH = 8;
-
     private final MembershipContext context;
     private final Membership membership;
     private final WaitSettings waits = WaitSettings.DEFAULT;
@@ -37,7 +33,7 @@ final class Coordinator {
     private final ClusterViewBuilder viewBuilder;
     private final PlacementWriter writer;
     private final RevokedClaimRemover remover;
-    private int warmUpTaskCount = 1;
+
     private int planCount;
     private int unprotectedTaskCount;
     private long reconciledChangeCount = -1;
@@ -118,34 +114,6 @@ final class Coordinator {
         }
     }
 
-    /**
-     * Lets a backup coordinator compute the failover of a worker and discard the result, because the first pass of a JVM
-     * takes ten times as long as later ones. The input grows from call to call, so that none delays a heartbeat for long.
-     */
-    void warmUpIfDue(long nowMs) {
-        if (warmUpTaskCount >= WARM_UP_GROWTH * context.taskCount()
-                || nowMs < nextPlanMs
-                || membership.getObservedMs() < LoadTracker.WARM_UP_MS) {
-            return;
-        }
-        ClusterView actual =
-                viewBuilder.build(Math.min(warmUpTaskCount, context.taskCount()), writer, loads, leaders, nowMs);
-        List<WorkerView> workers = actual.workers.stream()
-                .map(worker -> actual.tasks.get(0).control().isOwner(worker.id())
-                        ? WorkerView.createWithoutCopies(worker.id(), Status.ABSENT, worker.zone())
-                        : worker)
-                .toList();
-        ClusterView cluster = new ClusterView(workers, actual.tasks, actual.standbyCount, Startup.COMPLETE);
-        var unused = MoveReconciler.computePlacements(
-                cluster,
-                TargetPlanner.computeTargets(
-                        cluster, Scope.REPAIR, 0, PlannerSettings.DEFAULT, context.clock()::getMonotonicMs),
-                true,
-                limits);
-        warmUpTaskCount *= WARM_UP_GROWTH;
-        nextPlanMs = nowMs + PLAN_INTERVAL_MS;
-    }
-
     /** Returns the number of tasks without a caught-up standby on a live worker, as of the last plan. */
     int getUnprotectedTaskCount() {
         return unprotectedTaskCount;
@@ -174,6 +142,6 @@ final class Coordinator {
         if (!loads.areWeightsKnown(membership.getObservedMs())) {
             return membership.getObservedMs() < LoadTracker.WARM_UP_MS ? Scope.REPAIR : Scope.FILL_NEW_WORKERS;
         }
-        return leaders.isStable(nowMs) ? Scope.GROUP_BY_BROKER : Scope.BALANCE_LOAD;
+        return Scope.OPTIMIZE;
     }
 }

@@ -5,10 +5,8 @@ import dev.attest.log.Topics;
 import dev.attest.membership.MembershipContext;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -19,14 +17,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the leaders of each task's changelog and output partitions, often enough to notice a broker failure before the
- * progress timeout.
+ * progress timeout. Tasks are grouped by their preferred leaders, which the restart of a broker does not change.
  */
 final class LeaderTracker {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
     private static final long REFRESH_INTERVAL_MS = 2_000;
-
-    /** The time for which leaders must stay put before tasks follow them; a quick broker restart is shorter. */
-    private static final long STABILITY_MS = 30_000;
 
     /** Tasks are grouped by both leaders only if that leaves groups of at least this mean size. */
     private static final int MIN_GROUP_SIZE = 4;
@@ -40,11 +35,11 @@ final class LeaderTracker {
     private long requestMs = Long.MIN_VALUE / 2;
     private long lastChangeMs = Long.MIN_VALUE / 2;
     private List<Integer> leaders = List.of();
-    private List<Integer> outputLeaders = List.of();
+
     private List<TaskView.Brokers> brokers = List.of();
     private @Nullable LogDescription accepted;
-    private long splitCount;
-    private long loggedSplitCount;
+
+    private boolean hasLoggedSplit;
 
     LeaderTracker(MembershipContext context) {
         this.context = context;
@@ -74,15 +69,6 @@ final class LeaderTracker {
                             .toList());
             requestMs = nowMs;
         }
-        if (splitCount > loggedSplitCount && isStable(nowMs)) {
-            LOGGER.warn(
-                    "{} of {} partitions have different leaders in topics {}, so transactions touch more brokers."
-                            + " Assign both topics the same replicas, and elect the preferred leaders",
-                    splitCount,
-                    leaders.size(),
-                    topicNames);
-            loggedSplitCount = splitCount;
-        }
     }
 
     private void accept(LogDescription description, long nowMs) {
@@ -96,33 +82,43 @@ final class LeaderTracker {
             output = changelog;
         }
 
-        if (hasMoved(leaders, changelog.leaders()) || hasMoved(outputLeaders, output.leaders())) {
-            lastChangeMs = nowMs;
-        }
-        leaders = changelog.leaders();
-        outputLeaders = output.leaders();
-        brokers = computeBrokers(description, changelog);
-        splitCount = IntStream.range(0, leaders.size())
-                .filter(partition -> !leaders.get(partition).equals(outputLeaders.get(partition)))
-                .count();
-        loggedSplitCount = Math.min(loggedSplitCount, splitCount);
+        List<Integer> nextLeaders = Stream.concat(changelog.leaders().stream(), output.leaders().stream())
+                .toList();
+        lastChangeMs = hasMoved(leaders, nextLeaders) ? nowMs : lastChangeMs;
+        leaders = nextLeaders;
+        brokers = computeBrokers(description, changelog, output);
     }
 
-    private List<TaskView.Brokers> computeBrokers(LogDescription description, LogDescription.Topic changelog) {
-        int[] groupIds = computeGroupIds(leaders, outputLeaders);
-        Map<Set<Integer>, Integer> replicaGroups = new HashMap<>();
+    private List<TaskView.Brokers> computeBrokers(
+            LogDescription description, LogDescription.Topic changelog, LogDescription.Topic output) {
+        List<Integer> changelogLeaders =
+                changelog.replicas().stream().map(ids -> ids.get(0)).toList();
+        List<Integer> outputLeaders =
+                output.replicas().stream().map(ids -> ids.get(0)).toList();
+        if (!changelogLeaders.equals(outputLeaders) && !hasLoggedSplit) {
+            LOGGER.warn(
+                    "Partitions have different leaders in topics {}, so transactions touch more brokers. Assign both topics the same replicas",
+                    topicNames);
+        }
+        hasLoggedSplit = !changelogLeaders.equals(outputLeaders);
+        int[] groupIds = computeGroupIds(changelogLeaders, outputLeaders);
         List<TaskView.Brokers> result = new ArrayList<>();
         for (int partition = 0; partition < groupIds.length; partition++) {
-            Set<Integer> taskLeaders = new HashSet<>(List.of(leaders.get(partition), outputLeaders.get(partition)));
+            Set<Integer> taskLeaders = new HashSet<>();
+            long replicaMask = 0;
+            for (LogDescription.Topic topic : List.of(changelog, output)) {
+                taskLeaders.add(topic.leaders().get(partition));
+                for (int id : topic.replicas().get(partition)) {
+                    replicaMask |= 1L << id;
+                }
+            }
             for (String name : context.topics().inputs()) {
                 LogDescription.Topic input = description.topics().get(name);
                 if (input != null && partition < input.getPartitionCount()) {
                     taskLeaders.add(input.leaders().get(partition));
                 }
             }
-            int replicaGroup = replicaGroups.computeIfAbsent(
-                    Set.copyOf(changelog.replicas().get(partition)), key -> replicaGroups.size());
-            result.add(new TaskView.Brokers(groupIds[partition], replicaGroup, taskLeaders));
+            result.add(new TaskView.Brokers(groupIds[partition], replicaMask, taskLeaders));
         }
         return result;
     }
@@ -151,11 +147,7 @@ final class LeaderTracker {
     }
 
     TaskView.Brokers getBrokers(int partition) {
-        return partition < brokers.size() ? brokers.get(partition) : new TaskView.Brokers(-1, -1, Set.of());
-    }
-
-    boolean isStable(long nowMs) {
-        return nowMs - lastChangeMs >= STABILITY_MS;
+        return partition < brokers.size() ? brokers.get(partition) : new TaskView.Brokers(-1, 0, Set.of());
     }
 
     /** Returns when a leader last moved or was missing. */

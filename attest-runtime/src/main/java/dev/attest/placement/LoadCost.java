@@ -105,7 +105,7 @@ final class LoadCost {
                 .min(Comparator.<Entry, Boolean>comparing(
                                 entry -> receiverAfter.applyAsDouble(entry) > donorAfter.applyAsDouble(entry))
                         .thenComparing(entry -> !draft.hasCopy(entry, receiver))
-                        .thenComparing(entry -> receiver.countTasksWithReplicasOf(entry) == 0)
+                        .thenComparingInt(receiver::countNewReplicas)
                         .thenComparingDouble(
                                 entry -> Math.max(receiverAfter.applyAsDouble(entry), donorAfter.applyAsDouble(entry))
                                         - 2 * entry.getOwner().getUtilization(0))

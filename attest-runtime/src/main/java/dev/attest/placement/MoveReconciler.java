@@ -29,7 +29,8 @@ final class MoveReconciler {
         long restoreBytes;
         long transferBytes;
         int transferCount;
-        int runningCount;
+        double transferWeight;
+        double runningWeight;
         boolean isAcquiring;
     }
 
@@ -73,8 +74,8 @@ final class MoveReconciler {
     }
 
     /**
-     * A worker gets the lightest tasks first, in batches that grow with the tasks that it runs, and only while it keeps up
-     * with those (journal/handover.md).
+     * A worker gets the lightest tasks first, in batches that grow with the load that it runs, and only while it keeps up
+     * with that (journal/handover.md).
      */
     private void transferTasks() {
         int remainingCount = Math.max(settings.minTransferLimit(), cluster.candidates.size() / 2);
@@ -85,7 +86,7 @@ final class MoveReconciler {
                 continue;
             }
             if (owner.hasPhase(assignment.task, PhaseName.RUNNING)) {
-                getInflow(owner).runningCount++;
+                getInflow(owner).runningWeight += assignment.task.weight();
                 if (isTargetOwnerReady(assignment)) {
                     ready.add(assignment);
                 }
@@ -99,11 +100,13 @@ final class MoveReconciler {
             WorkerView receiver = assignment.target.get(0);
             Inflow inflow = getInflow(receiver);
             long bytes = inflow.transferBytes + getBytes(assignment.task);
+            double weight = inflow.transferWeight + assignment.task.weight();
             boolean fits = inflow.transferCount < receiver.threadCount()
-                    || (inflow.transferCount < 2 * inflow.runningCount && bytes <= settings.maxBytesInFlight());
+                    || (weight <= 2 * inflow.runningWeight && bytes <= settings.maxBytesInFlight());
             if (remainingCount > 0 && fits && !inflow.isAcquiring && !receiver.isCatchingUp()) {
                 assignment.setOwner(receiver, cluster);
                 inflow.transferBytes = bytes;
+                inflow.transferWeight = weight;
                 inflow.transferCount++;
                 remainingCount--;
             }

@@ -1,7 +1,5 @@
 package dev.attest.placement;
 
-import dev.attest.control.ControlRecord.Claim;
-import dev.attest.control.TaskControl;
 import dev.attest.membership.Heartbeat;
 import dev.attest.placement.ClusterView.Startup;
 import dev.attest.placement.WorkerView.Status;
@@ -41,7 +39,6 @@ final class OwnerSelector {
     }
 
     void selectOwner(Assignment assignment) {
-        adoptClaim(assignment);
         TaskView task = assignment.task;
         WorkerView owner = assignment.owner;
         if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
@@ -54,18 +51,21 @@ final class OwnerSelector {
             handOver(assignment, owner, worker -> canAdvanceInstead(task, owner, worker));
         } else if (assignment.isOwnerRestoring()) {
             raceOwner(assignment, owner);
+        } else if (owner.hasPhase(task, PhaseName.RESTORING) || owner.hasPhase(task, PhaseName.STANDBY)) {
+            cancelTransferIfBehind(assignment, owner);
         }
     }
 
-    /** A worker that claims a task under the current placement, which names another, has taken it over by itself. */
-    private void adoptClaim(Assignment assignment) {
-        TaskControl control = assignment.task.control();
-        if (control.placement() != null && !control.claims().isEmpty()) {
-            Claim claim = control.claims().get(control.claims().size() - 1).value();
-            if (claim.placementOffset() == control.placement().offset()
-                    && !control.isOwner(claim.worker())
-                    && cluster.getWorker(claim.worker()).canRun(assignment.task)) {
-                setOwner(assignment, cluster.getWorker(claim.worker()));
+    /** The previous owner runs a task until the receiver claims it, which a receiver that has fallen behind does not. */
+    private void cancelTransferIfBehind(Assignment assignment, WorkerView receiver) {
+        TaskView task = assignment.task;
+        if (!receiver.isCaughtUp(task)
+                && !task.hasClaim(receiver.id())
+                && task.unchangedMs() >= settings.acquisitionTimeoutMs()) {
+            WorkerView previous = findBestCopy(
+                    assignment, null, worker -> worker.hasPhase(task, PhaseName.RUNNING) && task.hasClaim(worker.id()));
+            if (previous != null) {
+                setOwner(assignment, previous);
             }
         }
     }

@@ -78,8 +78,6 @@ public final class PlacementActor implements Actor, AutoCloseable {
                 election.writeIfDue(membership, nowMs);
                 if (election.hasLease(nowMs)) {
                     delayMs = Math.min(delayMs, coordinator.reconcileIfDue(nowMs));
-                } else if (election.isBackupCoordinator()) {
-                    coordinator.warmUpIfDue(nowMs);
                 }
             }
             return delayMs;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets the coordinator fence a revoked session once and remove its claims. A broker serves the fences of one session
  * one after another, so leaving them to the new owners would add one fence per owner to the stall. The owners may
- * fence only if the removal is not done within a timeout.
+ * fence only if the removal is not done within a timeout. A restarted worker fences its predecessor itself, so that
+ * a restart of all workers does not wait for one coordinator.
  */
 final class RevokedClaimRemover {
     private record Attempt(ClaimRemoval removal, long startMs) {}
@@ -44,7 +45,9 @@ final class RevokedClaimRemover {
             if (!planned.revokedClaims().contains(claim.offset())) {
                 continue;
             }
-            if (current != null && current.revokedClaims().contains(claim.offset())) {
+            boolean isRestart = planned.owner() != null
+                    && planned.owner().hasSameDirectory(claim.value().worker());
+            if (isRestart || (current != null && current.revokedClaims().contains(claim.offset()))) {
                 revokedClaims.add(claim.offset());
             } else {
                 Attempt attempt = attempts.computeIfAbsent(

@@ -143,6 +143,7 @@ final class StandbyCost {
                         .thenComparingLong(node -> -node.worker.getOffset(entry.task))
                         .thenComparing(node -> node.countTasks(entry.group) == 0)
                         .thenComparing(node -> node.standbyCount >= getShare(node))
+                        .thenComparingInt(node -> node.countNewReplicas(entry))
                         .thenComparingInt(node -> rankSpread(entry, node))
                         .thenComparingDouble(node -> getUtilization(node, 1)))
                 .orElse(null);

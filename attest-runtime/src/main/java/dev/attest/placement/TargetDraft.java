@@ -22,7 +22,8 @@ final class TargetDraft {
         final WorkerView worker;
         final Set<Entry> owned = new LinkedHashSet<>();
         final Map<Group, Integer> countsByGroup = new LinkedHashMap<>();
-        final Map<Integer, Integer> countsByReplicaGroup = new HashMap<>();
+        private final int[] countsByReplica = new int[Long.SIZE];
+        private long replicaMask;
 
         /** How many standbys of {@link #owned} each other worker has. */
         final Map<Node, Integer> countsByStandby = new HashMap<>();
@@ -43,8 +44,17 @@ final class TargetDraft {
             return countsByGroup.getOrDefault(group, 0);
         }
 
-        int countTasksWithReplicasOf(Entry entry) {
-            return countsByReplicaGroup.getOrDefault(entry.task.brokers().replicaGroup(), 0);
+        /** Returns the number of brokers that {@code entry} would add to its transactions. */
+        int countNewReplicas(Entry entry) {
+            return Long.bitCount(entry.task.brokers().replicaMask() & ~replicaMask);
+        }
+
+        private void addReplicas(long mask, int sign) {
+            for (long rest = mask; rest != 0; rest &= rest - 1) {
+                int bit = Long.numberOfTrailingZeros(rest);
+                countsByReplica[bit] += sign;
+                replicaMask = countsByReplica[bit] > 0 ? replicaMask | (1L << bit) : replicaMask & ~(1L << bit);
+            }
         }
     }
 
@@ -99,7 +109,7 @@ final class TargetDraft {
             Node owner = getOwner();
             owner.load += sign * task.weight();
             addCount(owner.countsByGroup, group, sign);
-            addCount(owner.countsByReplicaGroup, task.brokers().replicaGroup(), sign);
+            owner.addReplicas(task.brokers().replicaMask(), sign);
             setMembership(owner.owned, this, sign > 0);
             setMembership(group.owners, owner, owner.countTasks(group) > 0);
             for (Node standby : nodes.subList(1, nodes.size())) {

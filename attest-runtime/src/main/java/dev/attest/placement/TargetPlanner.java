@@ -3,6 +3,7 @@ package dev.attest.placement;
 import dev.attest.placement.TargetDraft.Entry;
 import dev.attest.placement.TargetDraft.Node;
 import dev.attest.placement.WorkerView.Status;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,8 +28,7 @@ final class TargetPlanner {
         REPAIR,
         /** Workers with fewer copies than their share of the tasks take tasks, which needs no exact weights. */
         FILL_NEW_WORKERS,
-        BALANCE_LOAD,
-        GROUP_BY_BROKER
+        OPTIMIZE
     }
 
     private final ClusterView cluster;
@@ -64,13 +64,13 @@ final class TargetPlanner {
         draft.entries.forEach(this::removeUnusableCopies);
         assignUnplacedTasks();
         // Copying state to cover for a worker that is about to return would be wasted.
-        boolean mayOptimize = scope.compareTo(Scope.BALANCE_LOAD) >= 0
+        boolean mayOptimize = scope == Scope.OPTIMIZE
                 && cluster.workers.stream().allMatch(worker -> worker.acceptsTasks() || !isInTarget(worker));
         if (scope != Scope.REPAIR) {
             LoadCost.balance(draft, mayOptimize);
-            if (mayOptimize && scope == Scope.GROUP_BY_BROKER) {
-                BrokerCost.regroup(draft);
-            }
+        }
+        if (mayOptimize) {
+            BrokerCost.regroup(draft);
         }
         StandbyCost standbys = new StandbyCost(draft);
         draft.entries.forEach(standbys::addMissingCopies);
@@ -148,15 +148,15 @@ final class TargetPlanner {
         }
     }
 
-    /** Sorts the tasks without a target or a copy by their brokers, and cuts the list into parts that level the load. */
+    /**
+     * Levels the load with the tasks that have neither a target nor a copy. Workers take the tasks of one leader after
+     * another, each time the one that adds the fewest replicas.
+     */
     private void assignUnplacedTasks() {
-        List<Entry> unplaced = draft.entries.stream()
-                .filter(entry -> entry.getNodes().isEmpty()
-                        && cluster.getHolders(entry.task).isEmpty())
-                .sorted(Comparator.<Entry>comparingInt(
-                                entry -> entry.task.brokers().leaderGroup())
-                        .thenComparingInt(entry -> entry.task.brokers().replicaGroup()))
-                .toList();
+        List<Entry> unplaced = new ArrayList<>();
+        draft.groups.values().forEach(group -> unplaced.addAll(group.entries));
+        unplaced.removeIf(entry ->
+                !entry.getNodes().isEmpty() || !cluster.getHolders(entry.task).isEmpty());
         if (unplaced.isEmpty()) {
             return;
         }
@@ -173,11 +173,26 @@ final class TargetPlanner {
             quotas.merge(node, 1, Integer::sum);
             queue.add(node);
         }
-        Iterator<Entry> remaining = unplaced.iterator();
+
         quotas.forEach((node, quota) -> {
             for (int i = 0; i < quota; i++) {
-                remaining.next().edit(nodes -> nodes.add(node));
+                unplaced.remove(findClosestIndex(unplaced, node)).edit(nodes -> nodes.add(node));
             }
         });
+    }
+
+    private static int findClosestIndex(List<Entry> entries, Node node) {
+        int bestIndex = 0;
+        int bestCount = node.countNewReplicas(entries.get(0));
+        for (int index = 1;
+                bestCount > 0 && index < entries.size() && entries.get(index).group == entries.get(0).group;
+                index++) {
+            int count = node.countNewReplicas(entries.get(index));
+            if (count < bestCount) {
+                bestIndex = index;
+                bestCount = count;
+            }
+        }
+        return bestIndex;
     }
 }

@@ -18,11 +18,11 @@ record TaskView(int partition, TaskControl control, long unchangedMs, double wei
     /**
      * The brokers of a task.
      *
-     * @param leaderGroup equal for the tasks whose transactions go to the same leaders
-     * @param replicaGroup equal for the tasks whose changelog partitions have the same replicas
-     * @param leaders the leaders of its input, changelog and output partitions
+     * @param leaderGroup equal for the tasks with the same preferred leaders
+     * @param replicaMask one bit, at its ID modulo 64, for each broker with a replica of its changelog or output partition
+     * @param leaders the present leaders of its input, changelog and output partitions
      */
-    record Brokers(int leaderGroup, int replicaGroup, Set<Integer> leaders) {}
+    record Brokers(int leaderGroup, long replicaMask, Set<Integer> leaders) {}
 
     Placement getPlacement() {
         return control.placement() == null

@@ -50,9 +50,9 @@ final class ModelCluster {
     final Placement[] placements;
     final double[] weights;
     final int[] leaders;
-    final int[] replicaGroups;
+    final long[] replicaMasks;
     final int standbyCount;
-    Scope scope = Scope.GROUP_BY_BROKER;
+    Scope scope = Scope.OPTIMIZE;
     int ownerChangeCount;
 
     /** Counts the copies that were started on a disk without one. */
@@ -69,7 +69,7 @@ final class ModelCluster {
         placements = new Placement[taskCount];
         weights = new double[taskCount];
         leaders = new int[taskCount];
-        replicaGroups = new int[taskCount];
+        replicaMasks = new long[taskCount];
         for (int partition = 0; partition < taskCount; partition++) {
             placements[partition] = new Placement(partition, null, List.of(), List.of());
             weights[partition] = 1;
@@ -119,7 +119,7 @@ final class ModelCluster {
                         new TaskControl(new Logged<>(placements[i], 1), List.copyOf(claims.get(i)), null),
                         isReleaseOverdue ? limits.releaseTimeoutMs() : limits.acquisitionTimeoutMs(),
                         weights[i],
-                        new TaskView.Brokers(leaders[i], replicaGroups[i], Set.of(leaders[i]))))
+                        new TaskView.Brokers(leaders[i], replicaMasks[i], Set.of(leaders[i]))))
                 .toList();
         ClusterView cluster = new ClusterView(
                 workers.values().stream().map(ModelCluster::createView).toList(),
@@ -149,13 +149,6 @@ final class ModelCluster {
                         blockedPartitions,
                         Reachability.UNKNOWN,
                         false);
-    }
-
-    /** Lets {@code worker} replace the claims of a task under its current placement, which names another owner. */
-    void takeOver(int partition, Worker worker) {
-        claims.get(partition).clear();
-        claims.get(partition)
-                .add(new Logged<>(new Claim(partition, createUuid(), createUuid(), worker.id, 1), nextOffset++));
     }
 
     /** Plans once, and checks the rules that hold for every plan. */

@@ -10,9 +10,12 @@ import dev.attest.placement.WorkerView.Status;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -327,20 +330,17 @@ class PlannerTest {
     }
 
     @Test
-    void adoptsClaimOfStandbyThatTookOverByItself() {
+    void cancelsTransferToReceiverThatFallsBehindBeforeItsClaim() {
         ModelCluster cluster = startCluster(1, 2, 1, 1);
         Placement before = cluster.placements[0];
-        cluster.takeOver(0, cluster.workers.get(before.standbys().get(0)));
+        Worker receiver = cluster.workers.get(before.standbys().get(0));
+        cluster.placements[0] = new Placement(0, receiver.id, List.of(before.owner()), List.of());
+        receiver.copies.put(0, ModelCluster.createCopy(0, PhaseName.RESTORING, 10));
 
-        cluster.applyPlan();
-
-        assertThat(cluster.placements[0])
-                .isEqualTo(new Placement(
-                        0,
-                        before.standbys().get(0),
-                        List.of(before.owner()),
-                        List.of(),
-                        List.of(before.owner(), before.standbys().get(0))));
+        assertThat(cluster.computePlan(false)).singleElement().satisfies(placement -> {
+            assertThat(placement.owner()).isEqualTo(before.owner());
+            assertThat(placement.revokedClaims()).isEmpty();
+        });
     }
 
     @Test
@@ -361,8 +361,12 @@ class PlannerTest {
     @Test
     void groupsTasksByReplicaSet() {
         ModelCluster cluster = new ModelCluster(1, 2048, 12, 1);
-        // Kafka shifts the followers by one broker after each round of leaders.
-        Arrays.setAll(cluster.replicaGroups, partition -> partition % (12 * 11));
+        // The followers shift by one broker after each round of leaders.
+        Arrays.setAll(
+                cluster.replicaMasks,
+                partition -> (1L << (partition % 12))
+                        | (1L << ((partition + 1 + partition / 12 % 11) % 12))
+                        | (1L << ((partition + 1 + (partition / 12 + 1) % 11) % 12)));
         cluster.addWorkers(144);
         cluster.converge();
         cluster.addWorkers(16);
@@ -370,13 +374,49 @@ class PlannerTest {
 
         assertThat(cluster.listAvailable().stream()
                         .mapToLong(worker -> cluster.listTasks(worker).stream()
-                                .map(partition -> cluster.replicaGroups[partition])
+                                .map(partition -> cluster.replicaMasks[partition])
                                 .distinct()
                                 .count())
                         .average()
                         .orElseThrow())
                 .as("replica sets per worker; grouping by leader alone gives about 10")
                 .isLessThan(2.5);
+    }
+
+    @Test
+    void transactionsTouchFewReplicasUnderRandomAssignment() {
+        ModelCluster cluster = new ModelCluster(1, 2048, 12, 1);
+        // Kafka's controller shuffles the brokers for each round of leaders, and takes the next two as followers.
+        List<Integer> brokers = new ArrayList<>(IntStream.range(0, 12).boxed().toList());
+        for (int partition = 0; partition < 2048; partition++) {
+            if (partition % 12 == 0) {
+                Collections.shuffle(brokers, cluster.random);
+            }
+            cluster.leaders[partition] = brokers.get(partition % 12);
+            for (int index = 0; index < 3; index++) {
+                cluster.replicaMasks[partition] |= 1L << brokers.get((partition + index) % 12);
+            }
+        }
+        List<Worker> workers = cluster.addWorkers(160);
+        cluster.converge();
+        double ownedCount = computeMeanReplicaCount(cluster);
+        workers.subList(0, 16).forEach(worker -> worker.status = Status.ABSENT);
+        cluster.converge();
+        System.out.printf(
+                "replicas per worker: %.2f, and %.2f while a tenth is down%n",
+                ownedCount, computeMeanReplicaCount(cluster));
+
+        assertThat(ownedCount).as("grouping by leader alone gives 11").isLessThan(6.5);
+        assertThat(computeMeanReplicaCount(cluster)).isLessThan(ownedCount + 1);
+    }
+
+    private static double computeMeanReplicaCount(ModelCluster cluster) {
+        return cluster.listAvailable().stream()
+                .mapToInt(worker -> Long.bitCount(cluster.listTasks(worker).stream()
+                        .mapToLong(partition -> cluster.replicaMasks[partition])
+                        .reduce(0, (first, second) -> first | second)))
+                .average()
+                .orElseThrow();
     }
 
     @Test

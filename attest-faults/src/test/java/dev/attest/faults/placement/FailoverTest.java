@@ -189,6 +189,26 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void restartOfAllWorkersToleratesSlowCoordinator(int seed) {
+        ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
+        List<ModelWorker> workers = application.listLiveWorkers();
+        workers.forEach(ModelWorker::kill);
+        application.scheduler.runFor(3_000);
+        application.resetCounters();
+        application.acquisitionMs = 3_000;
+        workers.forEach(worker -> application.startSuccessor(worker).canFence = false);
+        application.waitUntil(() -> application.ownerChangeCount == 24);
+        ModelWorker coordinator = application.listSuccession().get(0);
+        application.scheduler.schedule(500, () -> coordinator.setPaused(true));
+        application.scheduler.schedule(2_700, () -> coordinator.setPaused(false));
+
+        assertThat(application.waitUntilRunning()).isLessThan(3_200);
+        assertThat(application.beaconAuthors).hasSize(1);
+        assertThat(application.ownerChangeCount).isEqualTo(24);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void hungWorkerLosesItsTasksAndGetsNoneBackSoon(int seed) {
         ModelApplication application = ModelApplication.start(seed, 12, 3, 1);
         ModelWorker worker = application.listLiveWorkers().get(seed % 3);

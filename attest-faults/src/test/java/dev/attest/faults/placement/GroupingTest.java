@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -93,6 +94,20 @@ class GroupingTest {
 
         IntStream.range(0, WORKER_COUNT / 10).forEach(i -> application.startWorker());
         settle("a tenth more workers");
+    }
+
+    /** Kafka returns a broker's leadership up to five minutes after its restart. */
+    @Test
+    void restartOfBrokerMovesNoTask() {
+        application.cluster.setLeaders(partition -> partition % 4);
+        ModelApplication.start(application, WORKER_COUNT);
+        Arrays.setAll(leaders, partition -> partition % 4 == 0 ? 1 + random.nextInt(3) : partition % 4);
+        application.actualLeaders = leaders;
+        application.scheduler.runFor(60_000);
+        application.actualLeaders = null;
+        application.scheduler.runFor(60_000);
+
+        assertThat(application.placementCount).isZero();
     }
 
     private List<ModelWorker> shuffleWorkers() {

@@ -6,6 +6,7 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.WorkerId;
+import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
 import dev.attest.membership.LeaderHeartbeat;
 import dev.attest.runtime.WorkerSettings;
@@ -50,6 +51,9 @@ final class ModelApplication {
     final List<SimulatedPeerNetwork> networks = new ArrayList<>();
 
     final List<ControlRecord.Endpoint.Status> endpointStatuses = new ArrayList<>();
+    /** The changelog's leaders, while they are not the preferred ones. */
+    int[] actualLeaders;
+
     boolean hasPeerNetwork;
     int heartbeatCount;
 
@@ -253,6 +257,22 @@ final class ModelApplication {
             scheduler.runFor(10);
         }
         return scheduler.getMonotonicMs() - startMs;
+    }
+
+    LogDescription replaceLeaders(LogDescription preferred) {
+        SortedMap<String, LogDescription.Topic> topics = new TreeMap<>(preferred.topics());
+        topics.computeIfPresent(
+                TOPICS.getChangelog(),
+                (name, topic) -> actualLeaders == null
+                        ? topic
+                        : new LogDescription.Topic(
+                                topic.id(),
+                                Arrays.stream(actualLeaders).boxed().toList(),
+                                topic.replicas(),
+                                topic.maxRecordBytes(),
+                                false,
+                                Long.MAX_VALUE));
+        return new LogDescription(preferred.clusterId(), topics);
     }
 
     int getLeader(int partition) {

@@ -232,7 +232,10 @@ final class ModelWorker extends Loop {
                                 && partition.topic().equals(ModelApplication.TOPICS.getChangelog())
                                 && cutTimesMs.containsKey(application.getLeader(partition.partition()))
                         ? CompletableFuture.failedFuture(new LogException("unreachable", null))
-                        : method.invoke(log, arguments));
+                        : method.getName().equals("describeTopics")
+                                ? ((CompletableFuture<?>) method.invoke(log, arguments))
+                                        .thenApply(result -> application.replaceLeaders((LogDescription) result))
+                                : method.invoke(log, arguments));
     }
 
     /** Returns a log whose {@code fence} is counted and can hang. */
