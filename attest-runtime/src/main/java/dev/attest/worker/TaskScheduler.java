@@ -29,6 +29,9 @@ final class TaskScheduler {
     /** Without a running task to delay, longer turns keep a task's keys in the CPU cache (journal/rebuild.md). */
     private static final int UNSHARED_QUANTUM_FACTOR = 16;
 
+    /** The changelog that an owner reads after its claim as {@link Role#REPLAYING_OWNER}. */
+    private static final long MAX_REPLAY_BYTES = 1 << 20;
+
     /** A pause of the process must not exclude a role for long. */
     private static final long MAX_DEBT_MICROS = 50_000;
 
@@ -45,6 +48,8 @@ final class TaskScheduler {
         RUNNING(16_000, 2_000),
         /** Long turns keep a task's keys in the CPU cache, and give a commit fewer parts (journal/backlog.md). */
         BACKLOG(8_000, 128_000),
+        /** A short replay ends a stall, which small commits of the running tasks would prolong (journal/restart.md). */
+        REPLAYING_OWNER(64_000, 2_000),
         RESTORING_OWNER(4_000, 2_000),
         STANDBY(2_000, 2_000);
 
@@ -154,7 +159,7 @@ final class TaskScheduler {
         }
 
         void addQuantum() {
-            long quantumMicros = role.quantumMicros * (role.isProcessing() ? 1 : restoreFactor);
+            long quantumMicros = role.quantumMicros * (role.compareTo(Role.RESTORING_OWNER) < 0 ? 1 : restoreFactor);
             deficitMicros = Math.max(-MAX_DEBT_MICROS, Math.min(0, deficitMicros)) + quantumMicros;
         }
 
@@ -220,6 +225,7 @@ final class TaskScheduler {
         private @Nullable RoleQueue lastQueue;
         private volatile boolean isWoken;
         private long nextStepMs = Long.MIN_VALUE;
+        private long replayedBytes;
 
         Entry(TaskScheduler scheduler) {
             this.scheduler = scheduler;
@@ -233,7 +239,11 @@ final class TaskScheduler {
         }
 
         final boolean requestRestore(boolean isOwner) {
-            return requestSlice(isOwner ? Role.RESTORING_OWNER : Role.STANDBY, 0);
+            if (!isOwner) {
+                replayedBytes = 0;
+                return requestSlice(Role.STANDBY, 0);
+            }
+            return requestSlice(replayedBytes < MAX_REPLAY_BYTES ? Role.REPLAYING_OWNER : Role.RESTORING_OWNER, 0);
         }
 
         /** Charges the slice that was granted last. */
@@ -243,6 +253,7 @@ final class TaskScheduler {
 
         /** Charges the slice that was granted last. */
         final void chargeBytes(long byteCount) {
+            replayedBytes += byteCount;
             chargeSlice((byteCount + CHANGELOG_BYTES_PER_MICRO - 1) / CHANGELOG_BYTES_PER_MICRO);
         }
 

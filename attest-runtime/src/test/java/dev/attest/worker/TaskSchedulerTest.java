@@ -90,8 +90,22 @@ class TaskSchedulerTest implements Scheduling {
         new FakeTask(Work.STANDBY_CHANGELOG, 0, 1);
         new FakeTask(Work.STANDBY_CHANGELOG, 0, 1);
         FakeTask owner = new FakeTask(Work.OWNER_CHANGELOG, 0, 1);
+        owner.chargeBytes(1 << 20);
         scheduler.runRound(false, /* hasRunningTask= */ false);
         assertThat(owner.workedMs).isEqualTo(64).isEqualTo(2 * nowMs / 3);
+    }
+
+    @Test
+    void onlyTheFirstMebibyteOfAnOwnersReplayOutranksRunningTasks() {
+        FakeTask running = new FakeTask(Work.INPUT, 1, 1);
+        FakeTask owner = new FakeTask(Work.OWNER_CHANGELOG, 0, 1);
+        runRounds(10);
+        assertThat(owner.workedMs).isEqualTo(4 * running.workedMs);
+        runRounds(10);
+        owner.workedMs = 0;
+        running.workedMs = 0;
+        runRounds(10);
+        assertThat(running.workedMs).isEqualTo(4 * owner.workedMs).isPositive();
     }
 
     @Test

@@ -38,9 +38,6 @@ final class JobQueue {
     /** Merges and scrubs wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
     private static final int START_DELAY_DIVISOR = 6;
 
-    /** Deferred loads wait only for the first results. */
-    private static final int LOAD_DELAY_DIVISOR = 20;
-
     private record Entry(BackgroundJob job, Priority priority, long costBytes) {}
 
     private final Executor executor;
@@ -67,8 +64,9 @@ final class JobQueue {
         return switch (priority) {
             case CHECKPOINT -> new Lane(priority, Integer.MAX_VALUE, rate, 0);
             case OWNER_LOAD -> new Lane(priority, 4, rate, 0);
-            case VERIFICATION, TRANSFER, TRANSFER_VERIFICATION, STANDBY_LOAD -> new Lane(priority, 1, rate, 0);
-            case DEFERRED_LOAD -> new Lane(priority, 1, rate, options.checkpointIntervalMs() / LOAD_DELAY_DIVISOR);
+            case VERIFICATION, DEFERRED_LOAD, TRANSFER, TRANSFER_VERIFICATION, STANDBY_LOAD ->
+                new Lane(priority, 1, rate, 0);
+
             case MERGE -> new Lane(priority, options.maxConcurrentMerges(), rate, startDelayMs);
             case SCRUB -> new Lane(priority, 1, options.scrubBytesPerSecond(), startDelayMs);
         };
@@ -96,7 +94,7 @@ final class JobQueue {
         submitJob(job, newPriority, 0);
     }
 
-    /** While a task is recovering, no standby's load, merge or scrub starts. */
+    /** While a task is recovering, no deferrable job starts. */
     void setRecovering(boolean recovering) {
         synchronized (this) {
             if (isRecovering == recovering) {
@@ -139,8 +137,7 @@ final class JobQueue {
     private synchronized @Nullable Entry takeEntry() {
         for (Lane lane : lanes) {
             Priority priority = lane.priority;
-            if ((priority.isDeferrable() && deferrableCount == maxDeferrableCount)
-                    || (priority == Priority.STANDBY_LOAD && isRecovering)) {
+            if (priority.isDeferrable() && (isRecovering || deferrableCount == maxDeferrableCount)) {
                 return null;
             }
             if (lane.canStartJob()) {

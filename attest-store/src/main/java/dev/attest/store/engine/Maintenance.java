@@ -30,6 +30,9 @@ final class Maintenance {
     /** A disk reads about this much in sequence in the time of one lookup. */
     private static final int SEQUENTIAL_BYTES_PER_LOOKUP = 64 << 10;
 
+    /** Loading this much takes about as much CPU time as one lookup. */
+    private static final int LOADED_BYTES_PER_LOOKUP = 8 << 10;
+
     /** The stores as of the commit that the files hold. */
     private record Checkpoint(AppliedRange range, List<TaskState.Store> stores) {}
 
@@ -56,6 +59,7 @@ final class Maintenance {
     private boolean isIdle;
     private long checkedMs;
     private long inputLag;
+    private long minInputLag = Long.MAX_VALUE;
     private boolean isRebuildingOwner;
 
     Maintenance(
@@ -96,6 +100,7 @@ final class Maintenance {
         shared.recoveringCount()
                 .addAndGet((newRole == CopyRole.RECOVERING ? 1 : 0) - (role == CopyRole.RECOVERING ? 1 : 0));
         role = newRole;
+        minInputLag = Long.MAX_VALUE;
         isIdle = false;
         updateRebuildingOwnerCount();
         // Placements arrive one by one. Otherwise the first owners would take the memory that the next ones hold.
@@ -117,7 +122,10 @@ final class Maintenance {
     }
 
     void setInputLag(long recordCount) {
-        inputLag = recordCount;
+        inputLag = Math.max(0, recordCount);
+        if (inputLag > 0) {
+            minInputLag = Math.min(minInputLag, inputLag);
+        }
     }
 
     void advance(long nowMs) {
@@ -219,9 +227,11 @@ final class Maintenance {
         }
         long costBytes =
                 loadJob.tableJobs().stream().mapToLong(TableJob::getCostBytes).sum();
-        return costBytes <= (double) Math.max(0, inputLag) * SEQUENTIAL_BYTES_PER_LOOKUP
-                ? Priority.OWNER_LOAD
-                : Priority.DEFERRED_LOAD;
+        // While lookups outpace the input, a load would only delay the oldest records.
+        double savedBytes = Math.max(
+                (double) inputLag * LOADED_BYTES_PER_LOOKUP,
+                (double) (inputLag - minInputLag) * SEQUENTIAL_BYTES_PER_LOOKUP);
+        return costBytes <= savedBytes ? Priority.OWNER_LOAD : Priority.DEFERRED_LOAD;
     }
 
     /** A job without cost, such as an expiry, must not wait behind the long jobs of other tasks. */

@@ -73,6 +73,18 @@ class JobQueueTest {
     }
 
     @Test
+    void coveredFiltersLoadOnlyAfterTheRecovery() {
+        queue.setRecovering(true);
+        submitJob(1, Priority.DEFERRED_LOAD, 0);
+        submitJob(0, Priority.OWNER_LOAD, 0);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0);
+        queue.setRecovering(false);
+        runStartedJobs();
+        assertThat(finished).containsExactly(0, 1);
+    }
+
+    @Test
     void deferrableJobsLeaveAThreadForCheckpoints() {
         submitMerges(2);
         submitJob(2, Priority.STANDBY_LOAD, 0);
