@@ -2,6 +2,7 @@ package dev.attest.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.LocalFileSystem;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,9 +25,11 @@ class PackedCommitTest {
     @TempDir
     Path path;
 
-    @Test
-    void twentyPaymentsPerCommitTakeAtMost40BytesEach() {
-        PaymentCommits payments = new PaymentCommits(1, 0);
+    /** A task has 64 million events in a week. The commits span two sweeps. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 64_000_000})
+    void twentyPaymentsPerCommitTakeAtMost40BytesEach(long earlierEventCount) {
+        PaymentCommits payments = new PaymentCommits(1, earlierEventCount);
         long byteCount = 0;
         try (StateDirectory directory = StateDirectories.open(
                 new LocalFileSystem(),
@@ -38,15 +40,15 @@ class PackedCommitTest {
             TaskStore store = directory.openTask(FormatFixture.IDENTITY);
             store.setMinFormatVersion(FormatVersion.V2);
             WriteBuffer buffer = store.openWriteBuffer(PaymentCommits.DEFINITIONS);
-            for (int index = 0; index < 2000; index++) {
+            for (int index = 0; index < 50_000; index++) {
                 payments.addEvents(buffer, 20);
                 CommitRecord record = buffer.seal(new UUID(1, 1), 100_000, payments.getProgress());
-                store.apply(new CommittedRecord(record, 2L * index));
+                store.apply(new CommittedRecord(record, earlierEventCount / 10 + 2L * index));
                 byteCount +=
                         KAFKA_BYTES_PER_COMMIT + record.encodeParts(1 << 20).get(0).length;
             }
         }
-        assertThat(byteCount / 40_000.0).isLessThanOrEqualTo(40);
+        assertThat(byteCount / 1e6).isLessThanOrEqualTo(40);
     }
 
     @ParameterizedTest
@@ -60,22 +62,28 @@ class PackedCommitTest {
             TaskStore standby = second.openTask(FormatFixture.IDENTITY);
             owner.setMinFormatVersion(FormatVersion.V2);
             WriteBuffer buffer = owner.openWriteBuffer(FormatFixture.DEFINITIONS);
-            for (int offset = 0; offset < 150; offset++) {
+            for (int offset = 0; offset < 400; offset++) {
                 String prefix = drawText(random, "xy", 12);
                 int maxLength = 1 << random.nextInt(7);
+                boolean hasRandomUuids = random.nextBoolean();
+                int columnCount = random.nextInt(-3, 6);
                 List<Map.Entry<byte[], byte[]>> pairs = new ArrayList<>();
                 for (int count = random.nextInt(1 << random.nextInt(11)); count > 0; count--) {
                     String key = prefix + drawText(random, alphabet, maxLength);
                     byte[] member = encode(
-                            random.nextInt(8) == 0
-                                    ? drawText(random, alphabet, 20)
-                                    : new UUID(offset, count).toString());
+                            hasRandomUuids
+                                    ? PaymentCommits.drawUuid(random).toString()
+                                    : random.nextInt(8) == 0
+                                            ? drawText(random, alphabet, 20)
+                                            : new UUID(offset, count).toString());
                     pairs.add(Map.entry(encode(key), member));
                     buffer.getWindowedSet("seen").add(encode(key), member, random.nextInt(8) / 7);
                     byte[] totalKey = encode(drawText(random, alphabet, 6)
                             + (random.nextInt(8) == 0 ? "" : key)
                             + drawText(random, alphabet, 2));
-                    if (random.nextInt(8) == 0) {
+                    if (columnCount > 0) {
+                        buffer.getKeyValueStore("totals").put(totalKey, drawVarints(random, columnCount));
+                    } else if (random.nextInt(8) == 0) {
                         buffer.getKeyValueStore("totals").delete(totalKey);
                     } else {
                         buffer.getKeyValueStore("totals").put(totalKey, encode(drawText(random, alphabet, 20)));
@@ -101,6 +109,19 @@ class PackedCommitTest {
         return store.readCommitted().getKeyValueStore("totals").scan(new byte[0], null, Integer.MAX_VALUE).stream()
                 .map(entry -> Arrays.toString(entry.getKey()) + Arrays.toString(entry.getValue()))
                 .toList();
+    }
+
+    /** Rarely, a number has all 64 bits, or the last byte makes its varint longer than necessary or incomplete. */
+    private static byte[] drawVarints(SplittableRandom random, int count) {
+        ByteWriter output = new ByteWriter(16);
+        for (int index = 0; index < count; index++) {
+            output.writeVarLong(random.nextInt(200) == 0 ? -1 : random.nextLong() >>> random.nextInt(1, 64));
+        }
+        byte[] value = output.toByteArray();
+        if (random.nextInt(50) == 0) {
+            value[value.length - 1] = random.nextBoolean() ? 0 : Byte.MIN_VALUE;
+        }
+        return value;
     }
 
     private static String drawText(SplittableRandom random, String alphabet, int maxLength) {

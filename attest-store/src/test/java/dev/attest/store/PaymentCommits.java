@@ -41,10 +41,7 @@ final class PaymentCommits {
             int merchant = merchants[-1 - Arrays.binarySearch(cumulativeWeights, random.nextDouble(weightSum))];
             String name = "merchant-" + merchant;
             buffer.getWindowedSet("seen-ids")
-                    .add(
-                            encode(name),
-                            encode(new UUID(random.nextLong(), random.nextLong()).toString()),
-                            getTimeMs() / 1000);
+                    .add(encode(name), encode(drawUuid(random).toString()), getTimeMs() / 1000);
             String currency = CURRENCIES.get((merchant + (random.nextInt(16) == 0 ? 1 : 0)) % CURRENCIES.size());
             byte[] key = encode((char) (name.length() - 1) + name + currency);
             byte[] previous = buffer.getKeyValueStore("totals").get(key);
@@ -58,6 +55,11 @@ final class PaymentCommits {
                                     before.readSignedVarLong() + random.nextInt(50_000),
                                     before.readSignedVarLong() + 1));
         }
+    }
+
+    /** Returns a version 4 UUID. */
+    static UUID drawUuid(SplittableRandom random) {
+        return new UUID((random.nextLong() & ~0xF000L) | 0x4000, random.nextLong() >>> 2 | Long.MIN_VALUE);
     }
 
     InputProgress getProgress() {

@@ -15,8 +15,9 @@ final class Members {
     static final int KIND_BITS = 2;
     static final int KIND_MASK = 3;
     static final int RAW = 0;
+    static final int LOWER_CASE_UUID = 1;
     static final int UUID_BYTES = 16;
-    private static final int LOWER_CASE_UUID = 1;
+
     private static final int UPPER_CASE_UUID = 2;
     private static final int UUID_TEXT_BYTES = 36;
     private static final long ONES = 0x0101010101010101L;

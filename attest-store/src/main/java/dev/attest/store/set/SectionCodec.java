@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * In format version 2 the key count is doubled, plus 1 if the section is <em>packed</em>. Its keys are then
  * {@link SharedKeys}, and an entry's key index is doubled. An odd value {@code 2n + 1} instead starts a series: this entry and
- * the next {@code n}, which have no header, each use the first key that no entry has used yet.
+ * the next {@code n}, which have no header, each use the first key that no entry has used yet. Kind 3 is a lower-case UUID in
+ * the form of {@link RandomUuidCodec}.
  */
 final class SectionCodec {
     private static final int HAS_STAMP = 1 << Members.KIND_BITS;
     private static final int KEY_SHIFT = Members.KIND_BITS + 1;
 
+    private static final int RANDOM_UUID = 3;
     private static final int PACKED = -1;
 
     private SectionCodec() {}
@@ -67,11 +69,13 @@ final class SectionCodec {
         long digest = 0;
         int nextKeyCode = 0;
         int seriesEnd = 0;
+        RandomUuidCodec uuids = new RandomUuidCodec();
+        boolean packsUuids = isPacked && hasOnlyRandomUuids(entries);
         for (int offset = 0; offset < entries.getLength(); offset = entries.getNextOffset(offset)) {
             entries.requireWellFormed(offset);
             long stamp = entries.getStamp(offset);
             int shape = entries.getShape(offset);
-            int flags = Members.getKind(shape) | (stamp == previousStamp ? 0 : HAS_STAMP);
+            int flags = (packsUuids ? RANDOM_UUID : Members.getKind(shape)) | (stamp == previousStamp ? 0 : HAS_STAMP);
             long keyCode = entries.getKeyCode(offset);
             if (!isPacked || keyCode != nextKeyCode) {
                 output.writeVarLong((isPacked ? 2 * keyCode : keyCode) << KEY_SHIFT | flags);
@@ -86,12 +90,27 @@ final class SectionCodec {
             if (Members.getKind(shape) == Members.RAW) {
                 output.writeVarLong(Members.getLength(shape));
             }
-            output.writeBytes(entries.getArray(), EntryLog.getMemberOffset(offset), Members.getLength(shape));
+            if (packsUuids) {
+                uuids.writeUuid(entries.getArray(), EntryLog.getMemberOffset(offset), output);
+            } else {
+                output.writeBytes(entries.getArray(), EntryLog.getMemberOffset(offset), Members.getLength(shape));
+            }
             long hash = entries.computeHash(offset);
             digest += PairHasher.getDigestTerm(hash, stamp);
             digests.addEntry(hash, stamp);
         }
         new Tally(entries.getEntryCount(), digest).verifyEquals(entries.getTally(), "a windowed set's new section");
+    }
+
+    private static boolean hasOnlyRandomUuids(EntryLog entries) {
+        for (int offset = 0; offset < entries.getLength(); offset = entries.getNextOffset(offset)) {
+            entries.requireWellFormed(offset);
+            if (Members.getKind(entries.getShape(offset)) != Members.LOWER_CASE_UUID
+                    || !RandomUuidCodec.isRandomUuid(entries.getArray(), EntryLog.getMemberOffset(offset))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the key code after the consecutive ones from {@code offset} on whose entries have one stamp and kind. */
@@ -137,6 +156,7 @@ final class SectionCodec {
         long seriesEnd = 0;
         long stamp = state.expiryFloor();
         long maxStamp = SetState.NO_STAMP;
+        RandomUuidCodec uuids = new RandomUuidCodec();
         while (nextKeyIndex < seriesEnd || input.getRemaining() > 0) {
             long keyIndex = 0;
             if (nextKeyIndex == seriesEnd) {
@@ -163,10 +183,11 @@ final class SectionCodec {
             int length = kind == Members.RAW
                     ? input.readVarIntAtMost(Members.MAX_PAIR_BYTES - keys.getLength(keyCode))
                     : Members.UUID_BYTES;
-            int shape = Members.getShape(kind, length);
-            int offset = input.skip(length);
-            long hash = hasher.hashPair(keys.getHash(keyCode), shape, input.getArray(), offset);
-            target.appendEntry(hash, stamp, keyCode, shape, input.getArray(), offset);
+            int shape = Members.getShape(kind == RANDOM_UUID ? Members.LOWER_CASE_UUID : kind, length);
+            byte[] member = kind == RANDOM_UUID ? uuids.readUuid(input) : input.getArray();
+            int offset = kind == RANDOM_UUID ? 0 : input.skip(length);
+            long hash = hasher.hashPair(keys.getHash(keyCode), shape, member, offset);
+            target.appendEntry(hash, stamp, keyCode, shape, member, offset);
             if (digests != null) {
                 digests.addEntry(hash, stamp);
             }
