@@ -17,7 +17,7 @@ final class SweepState {
     private static final int SWEEP_RATE = 2;
 
     /** The new data between sweeps that free no changelog, as a multiple of the live size. */
-    private static final int RARE_SWEEP_SPAN = 32;
+    private static final int RARE_SWEEP_SPAN = 128;
 
     final ContentSummary content;
 
