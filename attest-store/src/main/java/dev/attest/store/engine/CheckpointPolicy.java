@@ -35,6 +35,7 @@ final class CheckpointPolicy implements AutoCloseable {
     private final MemoryPool pool;
     private final MemoryAccount account;
     private final long intervalMs;
+    private long nextIntervalMs;
     private long activeBytes;
     private long frozenBytes;
     private long changelogBytes;
@@ -47,7 +48,10 @@ final class CheckpointPolicy implements AutoCloseable {
         this.pool = pool;
         account = pool.openAccount();
         // Tasks that start together must not checkpoint together.
-        intervalMs = options.checkpointIntervalMs() - random.nextLong(options.checkpointIntervalMs() / 4 + 1);
+        long jitterMs = random.nextLong(options.checkpointIntervalMs() / 4 + 1);
+        intervalMs = options.checkpointIntervalMs() - jitterMs;
+        // From an eighth of the interval on, or each crash of a short-lived process would lengthen all replays.
+        nextIntervalMs = options.checkpointIntervalMs() - jitterMs / 2 * 7;
     }
 
     void recordCommit(long recordBytes, long memtableBytes) {
@@ -97,7 +101,7 @@ final class CheckpointPolicy implements AutoCloseable {
             return intervalMs * pool.getAccountCount() / MAX_FULL_INTERVAL_TASK_COUNT;
         }
         int taskCount = Math.max(MIN_INTERVAL_TASK_COUNT, Math.min(FULL_INTERVAL_TASK_COUNT, pool.getAccountCount()));
-        return intervalMs * taskCount / FULL_INTERVAL_TASK_COUNT;
+        return nextIntervalMs * taskCount / FULL_INTERVAL_TASK_COUNT;
     }
 
     /** True only while a checkpoint is due or running, so that it always ends. */
@@ -106,6 +110,7 @@ final class CheckpointPolicy implements AutoCloseable {
     }
 
     void recordFreeze() {
+        nextIntervalMs = intervalMs;
         frozenBytes = activeBytes;
         activeBytes = 0;
         changelogBytes = 0;

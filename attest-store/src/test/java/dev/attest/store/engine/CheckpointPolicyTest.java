@@ -38,6 +38,23 @@ class CheckpointPolicyTest {
     }
 
     @Test
+    void onlyTheFirstCheckpointsAreSpreadOverTheInterval() {
+        policies.subList(100, TASK_COUNT).forEach(CheckpointPolicy::close);
+        List<CheckpointPolicy> open = policies.subList(0, 100);
+        assertThat(countDueAfterHalfTheInterval(open)).isBetween(30L, 60L);
+        open.forEach(CheckpointPolicy::recordFreeze);
+        assertThat(countDueAfterHalfTheInterval(open)).isZero();
+    }
+
+    private static long countDueAfterHalfTheInterval(List<CheckpointPolicy> policies) {
+        policies.forEach(policy -> policy.recordCommit(100, 100));
+        assertThat(policies).noneMatch(policy -> policy.isDue(0, true));
+        return policies.stream()
+                .filter(policy -> policy.isDue(OPTIONS.checkpointIntervalMs() / 2, true))
+                .count();
+    }
+
+    @Test
     void largestMemtablesAreFlushedFirst() {
         policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES * 3 / 4));
         policies.get(0).recordCommit(100, 2 * SHARE_BYTES);
