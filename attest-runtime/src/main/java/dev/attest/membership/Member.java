@@ -42,6 +42,7 @@ public final class Member {
     private long restoreProgressMs = Long.MIN_VALUE / 2;
     private long rebuildingSinceMs = Long.MAX_VALUE;
     private long laggingSinceMs = Long.MAX_VALUE;
+    private long unreachableChangeMs = Long.MIN_VALUE / 2;
 
     /** The heartbeats still needed to end its last pause. A few delayed ones do not divide a silence into two. */
     private long probationCount;
@@ -117,6 +118,9 @@ public final class Member {
 
     private boolean setDetails(Heartbeat.Details next, long nowMs) {
         boolean hasChanged = details == null || details.hasStateChanged(next);
+        if (!getReachability().unreachable().equals(next.reachability().unreachable())) {
+            unreachableChangeMs = nowMs;
+        }
         Map<Integer, CopyReport> previousCopies = copies;
         details = next;
         copies = new LinkedHashMap<>();
@@ -178,8 +182,17 @@ public final class Member {
         return heartbeat != null && heartbeat.state() == Heartbeat.State.EXITED;
     }
 
-    public Reachability getReachability() {
+    Reachability getReachability() {
         return details == null ? Reachability.UNKNOWN : details.reachability();
+    }
+
+    /** Returns whether it has missed the same brokers since {@code timeMs}. */
+    public boolean missesBrokersSince(long timeMs) {
+        return !getReachability().unreachable().isEmpty() && unreachableChangeMs <= timeMs;
+    }
+
+    boolean hasMissedBrokerAfter(long timeMs) {
+        return !getReachability().unreachable().isEmpty() || unreachableChangeMs > timeMs;
     }
 
     public Heartbeat.@Nullable Details getDetails() {

@@ -249,6 +249,20 @@ public final class Membership {
         }
     }
 
+    /**
+     * Returns since when a member must have missed a broker to count as cut off. Probes also time out in an overload, on
+     * many members and briefly, and each move would add to it. So each member beyond two adds a probe timeout.
+     */
+    public long computeCutStartMs(long nowMs) {
+        long progressMs = context.settings().progressTimeoutMs();
+        long affectedCount = members.values().stream()
+                .filter(member -> !member.isDead() && member.hasMissedBrokerAfter(nowMs - progressMs))
+                .count();
+        return nowMs
+                - Math.min(
+                        progressMs / 2, (affectedCount - 2) * context.timing().probeTimeoutMs());
+    }
+
     /** Returns whether this worker has read the heartbeat topic up to a recent time. */
     public boolean isCurrent(long nowMs) {
         return hasEcho && (nowMs - echoSentMs < timeoutMs || nowMs - echoReadMs < intervalMs);

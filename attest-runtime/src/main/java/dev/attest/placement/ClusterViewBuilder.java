@@ -68,14 +68,15 @@ final class ClusterViewBuilder {
                     leaders.getBrokers(partition)));
         }
         List<Member> live = membership.listLiveMembers();
+        long cutStartMs = membership.computeCutStartMs(nowMs);
         List<WorkerView> workers = membership.getMembers().stream()
                 .filter(member -> !member.isDead() || named.contains(member))
-                .map(member -> createView(member, tasks, live.size(), nowMs))
+                .map(member -> createView(member, tasks, live.size(), cutStartMs, nowMs))
                 .toList();
         return new ClusterView(workers, tasks, context.settings().standbyCount(), detectStartup(named, live, nowMs));
     }
 
-    private WorkerView createView(Member member, List<TaskView> tasks, int liveCount, long nowMs) {
+    private WorkerView createView(Member member, List<TaskView> tasks, int liveCount, long cutStartMs, long nowMs) {
         Heartbeat.Details details = member.getDetails();
         if (member.getState() instanceof MemberState.Failed failed) {
             if (member.hasExited()
@@ -109,6 +110,7 @@ final class ClusterViewBuilder {
                 member.getCopies(),
                 member.listBlockedPartitions(nowMs),
                 details.reachability(),
+                member.missesBrokersSince(cutStartMs),
                 laggingMs >= 0 && laggingMs < settings.maxCatchUpMs());
     }
 

@@ -217,9 +217,10 @@ final class MoveReconciler {
             WorkerView holder = cluster.getWorker(claim.value().worker());
             if (!holder.equals(owner)
                     && (holder.hasFailed()
-                            || !Collections.disjoint(
-                                    holder.reachability().unreachable(),
-                                    owner.reachability().reachable())
+                            || (holder.isCutOff()
+                                    && !Collections.disjoint(
+                                            holder.reachability().unreachable(),
+                                            owner.reachability().reachable()))
                             || isOverdue
                             || current.revokedClaims().contains(claim.offset()))) {
                 offsets.add(claim.offset());

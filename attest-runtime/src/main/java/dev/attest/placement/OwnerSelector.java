@@ -47,7 +47,7 @@ final class OwnerSelector {
             if (!handOver(assignment, owner, worker -> true) && !cluster.hasPendingWorker()) {
                 releaseTask(assignment);
             }
-        } else if (owner.missesBroker() && owner.reports(task, Heartbeat::hasMovableStall)) {
+        } else if (owner.isCutOff() && owner.reports(task, Heartbeat::hasMovableStall)) {
             handOver(assignment, owner, worker -> canAdvanceInstead(task, owner, worker));
         } else if (assignment.isOwnerRestoring()) {
             raceOwner(assignment, owner);

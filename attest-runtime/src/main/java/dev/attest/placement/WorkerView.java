@@ -13,6 +13,7 @@ import java.util.function.Predicate;
  *
  * @param copies its copies by partition; empty if it has failed
  * @param blockedPartitions the tasks whose copies on it are quarantined
+ * @param isCutOff whether it has missed a broker for long enough to lose its stalled tasks
  * @param isCatchingUp whether it has recently fallen behind with its input
  */
 record WorkerView(
@@ -23,6 +24,7 @@ record WorkerView(
         Map<Integer, CopyReport> copies,
         Set<Integer> blockedPartitions,
         Reachability reachability,
+        boolean isCutOff,
         boolean isCatchingUp) {
     /** What its {@link MemberState} and its failure score mean for placement. */
     enum Status {
@@ -39,7 +41,7 @@ record WorkerView(
     }
 
     static WorkerView createWithoutCopies(WorkerId id, Status status, String zone) {
-        return new WorkerView(id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false);
+        return new WorkerView(id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false, false);
     }
 
     boolean isAvailable() {

@@ -148,6 +148,7 @@ final class ModelCluster {
                         worker.copies,
                         blockedPartitions,
                         Reachability.UNKNOWN,
+                        false,
                         false);
     }
 

@@ -83,6 +83,21 @@ class UnreachableBrokerTest {
 
     @ParameterizedTest
     @MethodSource(SEEDS)
+    void briefTimeoutsOnManyWorkersMoveNothing(int seed) {
+        ModelApplication application = startApplication(seed, 12, 1);
+        for (int partition = 0; partition < 8; partition++) {
+            cutOff(application, application.getOwner(partition), application.getLeader(partition));
+        }
+        application.scheduler.runFor(4_000);
+        assertThat(application.placementCount).isZero();
+
+        assertThat(application.waitUntil(() -> canEveryTaskAdvance(application)))
+                .as("cuts that last")
+                .isLessThan(3_000 + ModelWorker.REBUILD_MS);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
     void restartOfBrokerMovesNothingAlthoughWorkersReconnectOneByOne(int seed) {
         ModelApplication application = startApplication(seed, 6, 1);
 
