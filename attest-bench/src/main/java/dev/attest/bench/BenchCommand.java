@@ -1,5 +1,6 @@
 package dev.attest.bench;
 
+import dev.attest.bench.copy.CopyCommand;
 import dev.attest.bench.jobs.JobsCommand;
 import dev.attest.bench.peer.streams.StreamsRestore;
 import dev.attest.bench.peer.streams.StreamsSnapshot;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ThroughputCommand.class,
             RecoveryCommand.class,
+            CopyCommand.class,
             JobsCommand.class,
             StoreBenchmark.class,
             StreamsSnapshot.class,

@@ -18,6 +18,7 @@ public final class CommitReader implements AutoCloseable {
     private final TopicPartition partition;
     private final Changelog changelog;
     private final CommitRecordDecoder decoder = new CommitRecordDecoder();
+    private final long startOffset;
     private Cursor cursor;
     private Cursor.@Nullable Batch batch;
     private int nextIndex;
@@ -41,6 +42,7 @@ public final class CommitReader implements AutoCloseable {
     public CommitReader(Changelog changelog, long startOffset) {
         partition = changelog.partition();
         position = startOffset;
+        this.startOffset = startOffset;
         this.changelog = changelog;
         cursor = openCursor(startOffset);
     }
@@ -82,6 +84,11 @@ public final class CommitReader implements AutoCloseable {
     public long getLag() {
         long endOffset = cursor.getEndOffset();
         return endOffset < 0 ? -1 : Math.max(0, endOffset - position);
+    }
+
+    /** Returns the size of the commits in the lag if they resemble those read so far, or 0 if unknown. */
+    public long estimateLagBytes() {
+        return (long) ((double) readBytes / Math.max(1, position - startOffset) * Math.max(0, getLag()));
     }
 
     public long getReadBytes() {

@@ -174,14 +174,14 @@ public final class AttestConfig implements KafkaConfig {
                     TransferSettings.DEFAULT.bytesPerSecond(),
                     atLeast(0),
                     LOW,
-                    "The rate at which this worker receives other workers' files for its new copies. 0 rebuilds them from the changelog only.")
+                    "The limit on the files of new copies that this worker sends, and on those that it receives. With 0 it does neither, and uses the changelog only.")
             .define(
                     TRANSFER_MIN_BYTES,
                     LONG,
                     TransferSettings.DEFAULT.minBytes(),
                     atLeast(0),
                     LOW,
-                    "The least state that this worker sends as files. A copy that lacks less reads the changelog.")
+                    "The least state of a task that this worker requests as files. It rebuilds smaller copies from the changelog.")
             .define(
                     PEER_PORT,
                     INT,

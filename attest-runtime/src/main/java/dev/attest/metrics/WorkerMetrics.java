@@ -76,6 +76,7 @@ public final class WorkerMetrics implements WorkerListener {
         truncationCount = registry.counter("attest.changelog.truncations");
         // An alert on an increase needs the series to exist before the first event.
         getVerdictCounter(Verdict.Kind.REBUILD, true);
+        Stream.of(true, false).forEach(this::getTransferCounter);
         Arrays.stream(FailurePolicy.Outcome.values()).forEach(this::getRemovalCounter);
         Arrays.stream(Verdict.Kind.values()).forEach(kind -> getVerdictCounter(kind, false));
     }
@@ -160,6 +161,15 @@ public final class WorkerMetrics implements WorkerListener {
     public void onWipe(int partition, String reason) {
         wipedPartitions.add(partition);
         wipeCount.increment();
+    }
+
+    @Override
+    public void onTransferEnd(int partition, boolean isPublished) {
+        getTransferCounter(isPublished).increment();
+    }
+
+    private Counter getTransferCounter(boolean isPublished) {
+        return registry.counter("attest.transfers.ended", "outcome", isPublished ? "published" : "failed");
     }
 
     @Override

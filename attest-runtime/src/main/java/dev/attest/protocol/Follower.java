@@ -105,6 +105,11 @@ public final class Follower implements AutoCloseable {
         return reader == null ? -1 : reader.getLag();
     }
 
+    /** See {@link CommitReader#estimateLagBytes}. */
+    public long estimateLagBytes() {
+        return reader == null ? 0 : reader.estimateLagBytes();
+    }
+
     public boolean isAnchored() {
         return chain.isAnchored();
     }

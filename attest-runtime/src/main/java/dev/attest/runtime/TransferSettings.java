@@ -3,9 +3,9 @@ package dev.attest.runtime;
 /**
  * The settings of one worker's transfers.
  *
- * @param bytesPerSecond the rate limit of all that the worker receives, or 0 if it only rebuilds from the changelog
- * @param minBytes the least state for which a transfer replaces the changelog
+ * @param bytesPerSecond the limit of all that the worker sends, and separately of all that it receives; 0 disables both
+ * @param minBytes the smallest checkpoint that the worker requests instead of reading the changelog
  */
 public record TransferSettings(long bytesPerSecond, long minBytes) {
-    public static final TransferSettings DEFAULT = new TransferSettings(400L << 20, 4L << 20);
+    public static final TransferSettings DEFAULT = new TransferSettings(1L << 30, 1L << 20);
 }

@@ -20,13 +20,11 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
-import dev.attest.transfer.CheckpointServer;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -49,7 +47,6 @@ final class ActiveTask implements Participant {
     private final TopicPartition changelog;
     private final ChangelogRepair repair;
     private final MigrationReader migration;
-    private final CheckpointServer checkpoints;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final TaskHost host;
@@ -114,7 +111,6 @@ final class ActiveTask implements Participant {
                         context.queries().bind(host, /* isDryRun= */ false)));
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
-        checkpoints = new CheckpointServer(context.transfers(), changelog.partition(), store, host);
     }
 
     SessionClaim getClaim() {
@@ -143,7 +139,6 @@ final class ActiveTask implements Participant {
             return true;
         }
         migration.advance();
-        serveTransfers();
         store.setInputLag(execution.getInputLag());
         if (!Backpressure.admitWrite(store, host)) {
             return false;
@@ -174,14 +169,6 @@ final class ActiveTask implements Participant {
             }
             host.recordProcessing(execution.getProcessedCount() - previousCount);
             enlistStagedWork();
-        }
-    }
-
-    private void serveTransfers() {
-        checkpoints.poll(context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2));
-        if (!isEnlisted && !isInFlight && !isAbandoned && checkpoints.findPendingAnchor() != null) {
-            host.getCommitCycle().enlist(this, 0);
-            isEnlisted = true;
         }
     }
 
@@ -303,10 +290,7 @@ final class ActiveTask implements Participant {
         enlistedBytes = 0;
         boolean isForRepair = isEnlistedForRepair;
         isEnlistedForRepair = false;
-        boolean isForAnchor = !repair.isActive() && checkpoints.findPendingAnchor() != null;
-        if (isAbandoned
-                || claim.getSession().hasEnded()
-                || !(isForRepair || isForAnchor || execution.hasStagedProgress())) {
+        if (isAbandoned || claim.getSession().hasEnded() || !(isForRepair || execution.hasStagedProgress())) {
             return null;
         }
         try {
@@ -323,8 +307,7 @@ final class ActiveTask implements Participant {
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
-                        checkpoints.updateAnchor(
-                                failures.saveSignatures(staged.progress()).withTopicIds(inputIds)));
+                        failures.saveSignatures(staged.progress()).withTopicIds(inputIds));
             }
             List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
             isInFlight = true;
@@ -359,7 +342,6 @@ final class ActiveTask implements Participant {
             if (isStoreUsable) {
                 state.applyCommit(record);
                 repair.onApplied(record.record());
-                checkpoints.onCommitted(record);
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());
@@ -381,7 +363,6 @@ final class ActiveTask implements Participant {
     void close() {
         isAbandoned = true;
         repair.close();
-        checkpoints.close();
         migration.close();
         execution.close();
         if (isStoreUsable) {

@@ -5,6 +5,7 @@ import dev.attest.control.LogMonitor;
 import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.Replica;
 import dev.attest.runtime.Scheduling;
+import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
@@ -59,12 +60,7 @@ final class LocalCopy implements Replica {
         if (store != null) {
             return store;
         }
-        LogMonitor monitor = context.monitor();
-        TaskStore opened = context.directory()
-                .openTask(new TaskIdentity(
-                        monitor.getDescription().clusterId(),
-                        monitor.getChangelog().id(),
-                        partition));
+        TaskStore opened = context.directory().openTask(createIdentity());
         Evidence evidence = opened.getEvidence();
         isForeign = evidence.kind() == Evidence.Kind.FOREIGN;
         if (isForeign) {
@@ -133,14 +129,16 @@ final class LocalCopy implements Replica {
         return transferProgress;
     }
 
-    /** Deletes damaged files or an unfinished rebuild. The caller has found that the log can rebuild them. */
-    void wipeForTransfer() {
-        wipeIfDamaged();
-        if (getLastCommit() != null) {
-            String reason = rebuildReason;
-            wipe("a transfer replaces the unfinished rebuild");
-            rebuildReason = reason;
-        }
+    /** Closes the store. It cannot be opened until the result is closed. */
+    CheckpointReceiver receiveCheckpoint(byte[] manifest, Scheduling scheduling) {
+        close();
+        return context.directory().receiveCheckpoint(createIdentity(), manifest, scheduling::wake);
+    }
+
+    private TaskIdentity createIdentity() {
+        LogMonitor monitor = context.monitor();
+        return new TaskIdentity(
+                monitor.getDescription().clusterId(), monitor.getChangelog().id(), partition);
     }
 
     private long getLastSequence() {

@@ -1,38 +1,52 @@
 package dev.attest.task;
 
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.ControlView;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogException;
 import dev.attest.protocol.Follower;
 import dev.attest.runtime.Backoff;
-import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.StoreException;
 import dev.attest.transfer.CheckpointClient;
 import dev.attest.transfer.Transfer;
 import dev.attest.transfer.TransferException;
-import java.util.Objects;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Replaces a rebuild with a {@link Transfer} from the task's owner. The rebuild goes on until the owner offers a
- * checkpoint, so an unreachable peer costs no time.
- */
-final class PeerCopySource implements CopySource {
+/** Decides when a restoring copy takes another worker's files by a {@link Transfer}, instead of reading the changelog. */
+final class PeerCopySource {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopySource.class);
+    private static final long MIN_RETRY_DELAY_MS = 20;
+    private static final long MAX_RETRY_DELAY_MS = 5_000;
+
+    /** A copy that has commits replays this long first. Most replays end sooner, and the others yield an estimate. */
+    private static final long REPLAY_SAMPLE_MS = 1_000;
+
+    /** The bytes that a transfer copies in the time in which a replay applies one byte of changelog. */
+    private static final int SPEED_RATIO = 4;
+
+    private record Attempt(CheckpointClient client, CompletableFuture<byte[]> offer, long startMs) {
+        boolean isRefused() {
+            return offer.isDone() && (offer.isCompletedExceptionally() || offer.join().length == 0);
+        }
+    }
 
     private final int partition;
     private final LocalCopy copy;
     private final TaskContext context;
-    private final Backoff offerBackoff = new Backoff(50, 2_000);
-    private @Nullable CheckpointClient client;
-    private @Nullable CompletableFuture<byte[]> offer;
+    private Backoff offerBackoff = createBackoff();
+    private @Nullable Attempt attempt;
     private @Nullable Transfer transfer;
-    private long startMs;
-    private long nextRequestMs = Long.MIN_VALUE;
+    private long restoreStartMs = Long.MAX_VALUE;
+    private long nextAttemptMs = Long.MIN_VALUE;
+    private int refusalCount;
+    private int attemptCount;
     private int failureCount;
+    private boolean mayHaveReceivedFiles = true;
 
     PeerCopySource(int partition, LocalCopy copy, TaskContext context) {
         this.partition = partition;
@@ -40,101 +54,184 @@ final class PeerCopySource implements CopySource {
         this.context = context;
     }
 
-    @Override
-    public boolean advanceCopy(Follower follower, TaskHost host) {
-        if (transfer == null && !needsState()) {
-            cancel();
+    private static Backoff createBackoff() {
+        return new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+    }
+
+    /** Does a bounded amount of work. Returns false if {@code follower} should read the changelog now. */
+    boolean advanceCopy(Follower follower, boolean isOwner, TaskHost host) {
+        if (transfer == null && (isOwner || !context.transfers().isEnabled())) {
+            // If another worker had the state, placement would make that one the owner.
+            finishRestore();
             return false;
         }
+        if (transfer == null) {
+            copy.open();
+            if (!pollOffer(follower, host)) {
+                return isAwaitingOffer(host);
+            }
+            if (!copy.pollCheckpoint(host)) {
+                return true;
+            }
+        }
+        return attempt != null && advanceTransfer(attempt, follower, isOwner, host);
+    }
+
+    /** Returns whether a source has offered a checkpoint. */
+    private boolean pollOffer(Follower follower, TaskHost host) {
+        if (copy.isDamaged()) {
+            // The follower wipes it, once the changelog is known to rebuild it.
+            cancelRestore();
+            return false;
+        }
+        restoreStartMs = Math.min(restoreStartMs, host.getNowMs());
+        if (attempt != null && attempt.isRefused()) {
+            refusalCount += attempt.offer().isCompletedExceptionally() ? 0 : 1;
+            nextAttemptMs = host.getNowMs() + offerBackoff.recordFailure(host.getNowMs());
+            attempt = null;
+        }
+        if (attempt == null && host.hasReached(nextAttemptMs)) {
+            requestOffer(follower, host);
+        }
+        return attempt != null && attempt.offer().isDone() && !attempt.isRefused();
+    }
+
+    private void requestOffer(Follower follower, TaskHost host) {
+        long maxBytes = computeMaxBytes(follower, host);
+        List<WorkerId> sources = maxBytes > context.transfers().getMinBytes() ? listSources() : List.of();
+        if (sources.isEmpty()) {
+            return;
+        }
+        if (!hasEndpoint(context.ownership().worker())) {
+            // No source would accept this worker's key yet.
+            nextAttemptMs = host.getNowMs() + MIN_RETRY_DELAY_MS;
+            host.scheduleStep(MIN_RETRY_DELAY_MS);
+            return;
+        }
+        WorkerId source = sources.get(attemptCount++ % sources.size());
+        CheckpointClient client = new CheckpointClient(context.transfers(), source, partition, host.createId(), host);
+        attempt = new Attempt(client, client.pinCheckpoint(copy.getChangelogOffset(), maxBytes), host.getNowMs());
+    }
+
+    /** Returns the size up to which the transfer of a checkpoint ends sooner than the replay. */
+    private long computeMaxBytes(Follower follower, TaskHost host) {
+        if (copy.getLastCommit() == null) {
+            return Long.MAX_VALUE;
+        }
+        // A copy that the log contradicts must halt the task, and not be replaced.
+        return follower.isAnchored() && host.hasReached(restoreStartMs + REPLAY_SAMPLE_MS)
+                ? SPEED_RATIO * follower.estimateLagBytes()
+                : 0;
+    }
+
+    /** An empty copy waits briefly, since a rebuild would compete with the transfer that discards it. */
+    private boolean isAwaitingOffer(TaskHost host) {
+        return failureCount == 0
+                && !copy.isDamaged()
+                && copy.getLastCommit() == null
+                && !host.hasReached(restoreStartMs + context.settings().progressTimeoutMs() / 5)
+                && refusalCount < listSources().size();
+    }
+
+    /** Returns the owner and then the other standbys, as far as they have a peer port. */
+    private List<WorkerId> listSources() {
+        var placement = getControl().getTask(partition).placement();
+        return placement == null
+                ? List.of()
+                : Stream.concat(Stream.ofNullable(placement.value().owner()), placement.value().standbys().stream())
+                        .filter(worker -> !worker.equals(context.ownership().worker()) && hasEndpoint(worker))
+                        .toList();
+    }
+
+    private boolean hasEndpoint(WorkerId worker) {
+        return getControl().getEndpoints().findRecord(worker) != null;
+    }
+
+    private ControlView getControl() {
+        return context.ownership().control();
+    }
+
+    private boolean advanceTransfer(Attempt current, Follower follower, boolean isOwner, TaskHost host) {
+        long elapsedMs = host.getNowMs() - current.startMs();
         try {
             if (transfer == null) {
-                pollOffer(follower, host);
+                mayHaveReceivedFiles = true;
+                follower.reset();
+                transfer = new Transfer(
+                        current.client(),
+                        current.offer().join(),
+                        follower.getChangelog(),
+                        manifest -> copy.receiveCheckpoint(manifest, host));
             }
-            if (transfer == null) {
-                return false;
-            }
-            if (!transfer.poll()) {
-                if (transfer.needsSource()
-                        && !Objects.requireNonNull(client).source().equals(findOwner())) {
-                    throw new TransferException("the source no longer owns the task");
-                }
-                copy.setTransferProgress(transfer.describeProgress());
+            // The changelog must take over before placement takes the copy for a stuck one. An owner's input waits.
+            if (!transfer.poll(context.settings().progressTimeoutMs() / (isOwner ? 10 : 3))) {
+                copy.setTransferProgress(transfer.getProgress());
                 return true;
             }
             LOGGER.info(
-                    "Task {}: {} and verified them in {} ms",
+                    "Task {}: received and verified {} bytes from worker {} in {} ms",
                     partition,
-                    transfer.describeProgress(),
-                    host.getNowMs() - startMs);
-            failureCount = 0;
+                    transfer.getProgress().totalBytes(),
+                    current.client().source(),
+                    elapsedMs);
+            finishRestore();
+            context.listener().onTransferEnd(partition, true);
         } catch (TransferException | StoreException | LogDamageException | LogException e) {
-            // If the fault is the disk's or the log's, the rebuild finds it too.
-            LOGGER.warn("Task {}: discarding the transfer, and reading the changelog: {}", partition, e.getMessage());
-            // A new transfer discards the rebuild, so the delay doubles until a rebuild fits into it.
-            long delayMs =
-                    Math.max(host.getNowMs() - startMs, context.settings().progressTimeoutMs());
-            nextRequestMs = host.getNowMs() + delayMs * ((1L << Math.min(failureCount++, 20)) - 1);
+            // If the fault is the disk's or the log's, the follower finds it too.
+            LOGGER.warn(
+                    "Task {}: reading the changelog, because the transfer from worker {} failed: {}",
+                    partition,
+                    current.client().source(),
+                    e.getMessage());
+            endAttempt();
+            // A transfer pauses the follower, whose share of the time must grow.
+            nextAttemptMs = host.getNowMs()
+                    + Math.max(elapsedMs, REPLAY_SAMPLE_MS) * ((1L << Math.min(failureCount++, 20)) - 1);
+            context.listener().onTransferEnd(partition, false);
+            if (isOwner || e instanceof StoreException) {
+                deleteReceivedFiles();
+            }
         }
-        cancel();
         return false;
     }
 
-    private boolean needsState() {
-        return copy.getRebuildReason() != null
-                && context.transfers().getSettings().bytesPerSecond() > 0
-                && copy.isOpen()
-                && (copy.getLastCommit() == null || !copy.open().isComplete());
+    /** Ends the transfer, if any. Its complete files stay for the next one. */
+    void cancelRestore() {
+        endAttempt();
+        restoreStartMs = Long.MAX_VALUE;
+        nextAttemptMs = Long.MIN_VALUE;
+        offerBackoff = createBackoff();
+        refusalCount = 0;
+        attemptCount = 0;
+        failureCount = 0;
     }
 
-    private @Nullable WorkerId findOwner() {
-        var placement = context.ownership().control().getTask(partition).placement();
-        return placement == null ? null : placement.value().owner();
+    /** Ends the transfer, if any, and deletes what unfinished ones have left. */
+    void finishRestore() {
+        cancelRestore();
+        deleteReceivedFiles();
     }
 
-    private void pollOffer(Follower follower, TaskHost host) {
-        if (client == null || offer == null) {
-            WorkerId owner = findOwner();
-            if (owner == null || owner.equals(context.ownership().worker()) || !host.hasReached(nextRequestMs)) {
-                return;
+    private void deleteReceivedFiles() {
+        if (mayHaveReceivedFiles) {
+            mayHaveReceivedFiles = false;
+            try {
+                context.directory().deleteReceivedFiles(partition);
+            } catch (StoreException e) {
+                LOGGER.warn("Task {}: cannot delete the files of a transfer: {}", partition, e.getMessage());
             }
-            startMs = host.getNowMs();
-            client = new CheckpointClient(context.transfers(), owner, partition, host.createId(), host);
-            offer = client.pinCheckpoint(copy.getChangelogOffset());
         }
-        if (!offer.isDone()) {
-            return;
-        }
-        if (offer.isCompletedExceptionally()
-                || offer.join().length == 0
-                || !client.source().equals(findOwner())) {
-            nextRequestMs = host.getNowMs() + offerBackoff.recordFailure(host.getNowMs());
-            cancel();
-            return;
-        }
-        CheckpointReceiver receiver = copy.open().receiveCheckpoint(offer.join(), host::wake);
-        long availableBytes = context.directory().getFreeBytes();
-        if (receiver.getByteCount() - copy.getDiskBytes() > availableBytes) {
-            throw new TransferException("the checkpoint has " + receiver.getByteCount() + " bytes, but only "
-                    + availableBytes + " are free");
-        }
-        follower.reset();
-        // The fallback must advance before placement takes the copy for a stuck one.
-        long timeoutMs = context.settings().progressTimeoutMs() / 2;
-        transfer = new Transfer(client, receiver, follower.getChangelog(), copy::wipeForTransfer, timeoutMs);
     }
 
-    /** Ends the transfer, if any. The store's next open deletes its files, unless their manifest was published. */
-    void cancel() {
-        if (client != null) {
-            client.releasePin();
+    private void endAttempt() {
+        if (attempt != null) {
+            attempt.client().releasePin();
+            attempt = null;
         }
         if (transfer != null) {
             transfer.close();
+            transfer = null;
             copy.setTransferProgress(null);
-            copy.close();
         }
-        client = null;
-        offer = null;
-        transfer = null;
     }
 }

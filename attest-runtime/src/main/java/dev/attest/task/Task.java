@@ -29,6 +29,7 @@ import dev.attest.task.Phase.Restoring;
 import dev.attest.task.Phase.Running;
 import dev.attest.task.Phase.Standby;
 import dev.attest.task.Phase.Suspended;
+import dev.attest.transfer.CheckpointServer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ public final class Task {
     private final TaskContext context;
     private final LocalCopy copy;
     private final PeerCopySource peerSource;
+    private final CheckpointServer checkpointServer;
     private final TaskReporter reporter;
     private final FailedRecords failures;
     private final CommittedReads reads = new CommittedReads();
@@ -72,6 +74,7 @@ public final class Task {
         changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);
         copy = new LocalCopy(partition, context);
         peerSource = new PeerCopySource(partition, copy, context);
+        checkpointServer = new CheckpointServer(context.transfers(), changelogPartition, context.log());
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(partition, copy, new Blockers(failures), context.listener(), onTransition);
@@ -139,6 +142,7 @@ public final class Task {
 
     /** Closes the files at once. No further step follows. */
     public void close() {
+        peerSource.cancelRestore();
         copy.closeAfterError();
         reads.refuseAll(partition, PhaseName.CLOSED);
     }
@@ -157,6 +161,7 @@ public final class Task {
                 throw reportedFailure;
             }
             copy.runMaintenance(host);
+            checkpointServer.poll(isSource() ? copy.open() : null, host);
             next = advance(control, host, isLeavingHost || host.isClosing());
         } catch (StoreException e) {
             reportedFailure = null;
@@ -183,6 +188,11 @@ public final class Task {
             reads.refuseAll(partition, phase.getName());
         }
         reporter.update(phase, host);
+    }
+
+    /** Returns whether other workers may copy this one's files. */
+    private boolean isSource() {
+        return (phase instanceof Running || phase instanceof Standby) && copy.getLastCommit() != null;
     }
 
     private Phase advance(TaskControl control, TaskHost host, boolean isLeaving) {
@@ -237,14 +247,12 @@ public final class Task {
         Follower follower = following.follower();
         long previousAppliedCount = follower.getAppliedCount();
         if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
-            if (following instanceof Restoring && peerSource.advanceCopy(follower, host)) {
+            if (following instanceof Restoring && peerSource.advanceCopy(follower, isOwner, host)) {
                 return phase;
             }
-            CopySource.CHANGELOG.advanceCopy(follower, host);
+            follower.advance();
         } else {
-            peerSource.cancel();
-            // Opening deletes the files of the transfer.
-            copy.open();
+            peerSource.finishRestore();
         }
         // In a handover, the claim is appended while the previous owner makes its last commit.
         if (isOwner
@@ -280,6 +288,7 @@ public final class Task {
             return phase;
         }
         copy.finishRebuild();
+        peerSource.finishRestore();
         return new Standby(follower);
     }
 
@@ -387,7 +396,7 @@ public final class Task {
 
     /** Leaves the current phase, towards {@link Halted} if there is a {@code fault} and else towards {@link Closed}. */
     private Phase leavePhase(@Nullable Fault fault, TaskHost host) {
-        peerSource.cancel();
+        peerSource.cancelRestore();
         Suspension suspension;
         if (phase instanceof Running running) {
             suspension = new Suspension(running.task().getClaim(), running.task());

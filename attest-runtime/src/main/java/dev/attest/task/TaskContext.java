@@ -73,7 +73,7 @@ public record TaskContext(
                 clock,
                 listener,
                 peers,
-                new TransferService(peers, transferSettings),
+                new TransferService(peers, transferSettings, clock),
                 new SharedQueries(log, program.getTopics(), monitor, clock));
     }
 }

@@ -16,6 +16,9 @@ public interface WorkerListener extends CommitListener {
     /** Called when a copy discards its files to rebuild. */
     default void onWipe(int partition, String reason) {}
 
+    /** Called when the transfer of another worker's files has published them, or has failed. */
+    default void onTransferEnd(int partition, boolean isPublished) {}
+
     /** Called for each failed attempt that leaves a record waiting. */
     default void onRecordFailure(int partition) {}
 

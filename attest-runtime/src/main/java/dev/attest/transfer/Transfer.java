@@ -1,185 +1,114 @@
 package dev.attest.transfer;
 
-import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
-import dev.attest.changelog.CommitReader;
-import dev.attest.changelog.RebuildStartSearch;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitRecord;
-import dev.attest.store.CommittedRecord;
 import dev.attest.store.TransferProgress;
-import dev.attest.store.io.ByteReader;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The target's side of one transfer, from a pinned checkpoint to its published manifest. Any exception ends it. */
+/** The target's side of one transfer, from a source's offer to its published manifest. Any exception ends it. */
 public final class Transfer implements AutoCloseable {
+    private static final long RENEWAL_INTERVAL_MS = CheckpointServer.PIN_TIMEOUT_MS / 6;
+
     private enum Step {
-        /** No file is deleted unless the changelog can rebuild the task. */
-        CHECK_LOG_START,
-        READ_COMMIT,
+        CHECK_OFFER,
         STREAM,
-        REQUEST_ANCHOR,
-        READ_ANCHOR,
         VERIFY,
         DONE
     }
 
     private final CheckpointClient client;
-    private final CheckpointReceiver receiver;
-    private final Changelog changelog;
     private final Scheduling scheduling;
-    private final Runnable emptyStore;
-    private final long timeoutMs;
-    private final RebuildStartSearch search;
+    private final CheckpointReceiver receiver;
+    private final OfferCheck check;
     private final ChunkStream stream;
-    private Step step = Step.CHECK_LOG_START;
-    private @Nullable CommitReader reader;
+    private Step step = Step.CHECK_OFFER;
     private @Nullable CommitRecord logged;
-    private @Nullable Request<byte[]> anchorOffset;
     private long lastProgressMs;
     private long lastRenewalMs;
 
     /**
-     * @param emptyStore wipes the store of {@code receiver}, unless it is empty
-     * @param timeoutMs the longest wait for the source or for Kafka
+     * @param response the result of {@link CheckpointClient#pinCheckpoint}
+     * @param receiverFactory takes the offered manifest
      */
     public Transfer(
             CheckpointClient client,
-            CheckpointReceiver receiver,
+            byte[] response,
             Changelog changelog,
-            Runnable emptyStore,
-            long timeoutMs) {
+            Function<byte[], CheckpointReceiver> receiverFactory) {
         this.client = client;
-        this.receiver = receiver;
-        this.changelog = changelog;
-        this.emptyStore = emptyStore;
-        this.timeoutMs = timeoutMs;
         scheduling = changelog.scheduling();
-        search = new RebuildStartSearch(changelog, 0);
+        Offer offer = Offer.decode(response);
+        receiver = receiverFactory.apply(offer.manifest());
+        try {
+            check = new OfferCheck(offer, receiver.getCommit(), changelog);
+        } catch (RuntimeException e) {
+            receiver.close();
+            throw e;
+        }
         stream = new ChunkStream(client, receiver);
         lastProgressMs = scheduling.getNowMs();
         lastRenewalMs = lastProgressMs;
     }
 
-    /** Returns whether the manifest is published. */
-    public boolean poll() {
+    /** Returns whether the manifest is published. {@code timeoutMs} is the longest wait for the source or for Kafka. */
+    public boolean poll(long timeoutMs) {
         long nowMs = scheduling.getNowMs();
-        for (Step next = advanceStep(); next != step; next = advanceStep()) {
-            step = next;
+        if (step != Step.CHECK_OFFER && stream.getAwaitedRequest() == null) {
             lastProgressMs = nowMs;
         }
-        if (needsSource() && scheduling.hasReached(lastRenewalMs + CheckpointServer.PIN_TIMEOUT_MS / 6)) {
-            lastRenewalMs = nowMs;
-            client.renewPin();
-        }
-        Request<byte[]> awaited = step == Step.STREAM ? stream.getAwaitedRequest() : anchorOffset;
-        if (step == Step.VERIFY || (step == Step.STREAM && awaited == null)) {
-            lastProgressMs = nowMs;
-        } else if (step != Step.DONE && scheduling.hasReached(lastProgressMs + timeoutMs)) {
-            String failure = awaited == null ? null : awaited.getLastFailure();
-            throw new TransferException("step " + step + " has not advanced for " + timeoutMs + " ms"
-                    + (failure == null ? "" : ": " + failure));
+        advanceSteps();
+        if (step == Step.CHECK_OFFER || step == Step.STREAM) {
+            if (scheduling.hasReached(lastRenewalMs + RENEWAL_INTERVAL_MS)) {
+                lastRenewalMs = nowMs;
+                client.renewPin();
+            }
+            checkTimeout(timeoutMs);
         }
         return step == Step.DONE;
     }
 
-    /** Returns whether the transfer fails if the source stops running the task. */
-    public boolean needsSource() {
-        return step.compareTo(Step.READ_ANCHOR) < 0;
+    private void checkTimeout(long timeoutMs) {
+        Request<byte[]> awaited = stream.getAwaitedRequest();
+        if ((step == Step.STREAM && awaited == null) || !scheduling.hasReached(lastProgressMs + timeoutMs)) {
+            return;
+        }
+        if (awaited == null) {
+            throw new TransferException("the changelog has not confirmed the offer within " + timeoutMs + " ms");
+        }
+        String reason = "the source has sent nothing for " + timeoutMs + " ms"
+                + (awaited.getLastFailure() == null ? "" : ": " + awaited.getLastFailure());
+        client.service().failStreams(client.source(), reason);
+        throw new TransferException(reason);
     }
 
-    public TransferProgress describeProgress() {
-        return new TransferProgress(
-                receiver.getByteCount(),
-                receiver.getWrittenBytes(),
-                Math.min(receiver.getByteCount(), receiver.getVerifiedBytes() / 3));
+    private void advanceSteps() {
+        if (step == Step.CHECK_OFFER && (logged = check.poll()) != null) {
+            step = Step.STREAM;
+            lastProgressMs = scheduling.getNowMs();
+        }
+        if (step == Step.STREAM && stream.poll()) {
+            stream.close();
+            receiver.verifyAndPublish(Objects.requireNonNull(logged));
+            step = Step.VERIFY;
+        }
+        if (step == Step.VERIFY && receiver.pollIdle()) {
+            step = Step.DONE;
+        }
     }
 
-    private Step advanceStep() {
-        return switch (step) {
-            case CHECK_LOG_START -> checkLogStart() ? Step.READ_COMMIT : step;
-            case READ_COMMIT -> checkCommit() ? Step.STREAM : step;
-            case STREAM -> streamChunks() ? Step.REQUEST_ANCHOR : step;
-            case REQUEST_ANCHOR -> Objects.requireNonNull(anchorOffset).poll() ? Step.READ_ANCHOR : step;
-            case READ_ANCHOR -> readAnchor() ? Step.VERIFY : step;
-            case VERIFY -> receiver.pollIdle() ? Step.DONE : step;
-            case DONE -> step;
-        };
-    }
-
-    private boolean checkLogStart() {
-        if (!search.pollLastStableCommit()) {
-            return false;
-        }
-        search.close();
-        return true;
-    }
-
-    /** A published commit that the log lacks would halt the task, so a forked source must fail here. */
-    private boolean checkCommit() {
-        CommittedRecord commit = pollCommitAt(receiver.getCommit().offset());
-        if (commit == null) {
-            return false;
-        }
-        new ChainCheck(changelog.partition(), receiver.getCommit()).accept(commit);
-        logged = commit.record();
-        emptyStore.run();
-        return true;
-    }
-
-    private boolean streamChunks() {
-        if (!stream.poll()) {
-            return false;
-        }
-        stream.close();
-        anchorOffset = client.sendWithRetries(TransferRequest.Operation.ANCHOR, 0);
-        return true;
-    }
-
-    private boolean readAnchor() {
-        long offset = new ByteReader(Objects.requireNonNull(anchorOffset).getResult()).readLong();
-        CommittedRecord commit = pollCommitAt(offset);
-        if (commit == null) {
-            return false;
-        }
-        String anchor = CheckpointServer.findAnchor(commit.record().getHeader());
-        if (anchor == null) {
-            throw new TransferException("the commit at offset " + offset + " has no anchor");
-        }
-        client.releasePin();
-        receiver.verifyAndPublish(anchor, Objects.requireNonNull(logged));
-        return true;
-    }
-
-    private @Nullable CommittedRecord pollCommitAt(long offset) {
-        if (offset < 0) {
-            throw new TransferException("the source names the changelog offset " + offset);
-        }
-        if (reader == null) {
-            reader = new CommitReader(changelog, offset);
-            reader.expediteFetches();
-        }
-        CommittedRecord commit = reader.poll();
-        if (commit != null) {
-            closeReader();
-        }
-        return commit;
-    }
-
-    private void closeReader() {
-        if (reader != null) {
-            reader.close();
-            reader = null;
-        }
+    public TransferProgress getProgress() {
+        return receiver.getProgress();
     }
 
     @Override
     public void close() {
-        search.close();
+        check.close();
         stream.close();
-        closeReader();
+        receiver.close();
     }
 }

@@ -1,40 +1,49 @@
 package dev.attest.transfer;
 
-import dev.attest.peer.PeerService;
+import dev.attest.store.FileChunk;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
-import java.util.List;
 import java.util.UUID;
 
-/** An idempotent request of a target: version (1), operation (1), partition, transfer ID (16), argument (8). */
-record TransferRequest(Operation operation, int partition, UUID transferId, long argument) {
+/** An idempotent request of a target: version (1), partition, transfer ID (16), operation code (1), its components. */
+record TransferRequest(int partition, UUID transferId, Operation operation) {
     private static final int VERSION = 1;
-    private static final List<Operation> OPERATIONS = List.of(Operation.values());
+    private static final int PIN = 0;
+    private static final int READ = 1;
+    private static final int RENEW = 2;
+    private static final int RELEASE = 3;
 
-    /** The order is part of the format. */
-    enum Operation {
-        /** Takes the target's changelog offset. Returns a manifest, or no bytes if the changelog is the faster source. */
-        PIN,
-        /** Takes a chunk index, and returns the chunk. */
-        READ,
-        /** Returns the offset (8) of a commit with the checkpoint's anchor. */
-        ANCHOR,
-        /** Restarts the timeout of the pin, as every other request does. */
-        RENEW,
-        RELEASE
-    }
+    sealed interface Operation {}
 
-    PeerService getService() {
-        return operation == Operation.READ ? PeerService.FILE : PeerService.CHECKPOINT;
-    }
+    /** Returns the {@link Offer} of a checkpoint after {@code lastOffset} with a size in the range, or no bytes. */
+    record Pin(long lastOffset, long minBytes, long maxBytes) implements Operation {}
+
+    /** Returns the content of {@code chunk}, and then the milliseconds (4) for which the target should pause. */
+    record Read(FileChunk chunk) implements Operation {}
+
+    /** Restarts the timeout of the pin. */
+    record Renew() implements Operation {}
+
+    record Release() implements Operation {}
 
     byte[] encode() {
-        ByteWriter output = new ByteWriter(48);
+        ByteWriter output = new ByteWriter(64);
         output.writeByte(VERSION);
-        output.writeByte(OPERATIONS.indexOf(operation));
         output.writeVarLong(partition);
         output.writeUuid(transferId);
-        output.writeLong(argument);
+        if (operation instanceof Pin pin) {
+            output.writeByte(PIN);
+            output.writeLong(pin.lastOffset());
+            output.writeLong(pin.minBytes());
+            output.writeLong(pin.maxBytes());
+        } else if (operation instanceof Read read) {
+            output.writeByte(READ);
+            output.writeLong(read.chunk().fileId());
+            output.writeVarLong(read.chunk().position());
+            output.writeVarLong(read.chunk().length());
+        } else {
+            output.writeByte(operation instanceof Renew ? RENEW : RELEASE);
+        }
         return output.toByteArray();
     }
 
@@ -44,12 +53,19 @@ record TransferRequest(Operation operation, int partition, UUID transferId, long
         if (version != VERSION) {
             throw new IllegalArgumentException("the transfer request has version " + version + ", expected " + VERSION);
         }
-        TransferRequest request = new TransferRequest(
-                OPERATIONS.get(input.readVarIntAtMost(OPERATIONS.size() - 1)),
-                input.readVarInt(),
-                input.readUuid(),
-                input.readLong());
+        TransferRequest request = new TransferRequest(input.readVarInt(), input.readUuid(), readOperation(input));
         input.requireEnd();
         return request;
+    }
+
+    private static Operation readOperation(ByteReader input) {
+        return switch (input.readVarIntAtMost(RELEASE)) {
+            case PIN -> new Pin(input.readLong(), input.readLong(), input.readLong());
+            case READ ->
+                new Read(new FileChunk(
+                        input.readLong(), input.readVarLong(), input.readVarIntAtMost(FileChunk.MAX_BYTES)));
+            case RENEW -> new Renew();
+            default -> new Release();
+        };
     }
 }

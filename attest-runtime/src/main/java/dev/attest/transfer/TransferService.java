@@ -3,68 +3,103 @@ package dev.attest.transfer;
 import dev.attest.control.WorkerId;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.peer.PeerService;
-import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.Clock;
 import dev.attest.runtime.TransferSettings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 
-/** What the transfers of one worker share: the routing of requests, and the limits on receiving. Thread-safe. */
+/** What the transfers of one worker share: the routing of requests, and the limits. Thread-safe. */
 public final class TransferService {
     private static final long REQUEST_TIMEOUT_MS = 3_000;
+
+    /** One stream uses the network while the other waits for the disk. More would only delay the first copies. */
     private static final int MAX_STREAM_COUNT = 2;
-    private static final long MAX_BURST_MS = 20;
 
     private final PeerNetwork peers;
     private final TransferSettings settings;
+    private final Clock clock;
+    private final RateLimiter sendLimiter;
+    private final RateLimiter receiveLimiter;
     private final Map<Integer, CheckpointServer> servers = new ConcurrentHashMap<>();
-    private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
-    private double nextRequestMs = Long.MIN_VALUE;
+    private final Map<WorkerId, CompletableFuture<byte[]>> lastRequests = new ConcurrentHashMap<>();
+    private final List<ChunkStream> streams = new ArrayList<>();
 
-    public TransferService(PeerNetwork peers, TransferSettings settings) {
+    public TransferService(PeerNetwork peers, TransferSettings settings, Clock clock) {
         this.peers = peers;
         this.settings = settings;
+        this.clock = clock;
+        sendLimiter = new RateLimiter(settings.bytesPerSecond());
+        receiveLimiter = new RateLimiter(settings.bytesPerSecond());
         peers.registerHandler(PeerService.CHECKPOINT, (caller, request) -> routeRequest(request));
         peers.registerHandler(PeerService.FILE, (caller, request) -> routeRequest(request));
     }
 
-    public TransferSettings getSettings() {
-        return settings;
+    public boolean isEnabled() {
+        return settings.bytesPerSecond() > 0 && !peers.equals(PeerNetwork.DISABLED);
+    }
+
+    public long getMinBytes() {
+        return settings.minBytes();
     }
 
     void addServer(int partition, CheckpointServer server) {
         servers.put(partition, server);
     }
 
-    void removeServer(int partition, CheckpointServer server) {
-        servers.remove(partition, server);
-    }
-
     private CompletableFuture<byte[]> routeRequest(byte[] bytes) {
         TransferRequest request = TransferRequest.decode(bytes);
         CheckpointServer server = servers.get(request.partition());
-        if (server == null) {
-            throw CheckpointServer.createRefusal(request.partition());
-        }
-        return server.handleRequest(request);
+        return server == null || !isEnabled() ? CheckpointServer.createRefusal() : server.handleRequest(request);
     }
 
+    /**
+     * All requests but reads wait for the previous one to {@code source}, and fail with it. Otherwise each task of a new
+     * worker would make a TLS handshake, or wait for a timeout, of its own.
+     */
     CompletableFuture<byte[]> sendRequest(WorkerId source, TransferRequest request) {
-        return peers.sendRequest(source, request.getService(), request.encode(), REQUEST_TIMEOUT_MS);
-    }
-
-    Semaphore getStreamPermits() {
-        return streamPermits;
-    }
-
-    /** Returns whether the rate limit admits {@code byteCount} now; if not, schedules a step for when it does. */
-    synchronized boolean admitBytes(int byteCount, Scheduling scheduling) {
-        if (!scheduling.hasReached((long) nextRequestMs)) {
-            return false;
+        if (request.operation() instanceof TransferRequest.Read) {
+            return peers.sendRequest(source, PeerService.FILE, request.encode(), REQUEST_TIMEOUT_MS);
         }
-        nextRequestMs = Math.max(nextRequestMs, (double) (scheduling.getNowMs() - MAX_BURST_MS))
-                + 1000.0 * byteCount / settings.bytesPerSecond();
-        return true;
+        CompletableFuture<CompletableFuture<byte[]>> predecessor = new CompletableFuture<>();
+        CompletableFuture<byte[]> response = predecessor
+                .thenCompose(previous -> previous)
+                .thenCompose(unused ->
+                        peers.sendRequest(source, PeerService.CHECKPOINT, request.encode(), REQUEST_TIMEOUT_MS));
+        CompletableFuture<byte[]> previous = lastRequests.put(source, response);
+        var unused = response.whenComplete((result, failure) -> lastRequests.remove(source, response));
+        predecessor.complete(previous == null ? CompletableFuture.completedFuture(new byte[0]) : previous);
+        return response;
+    }
+
+    /** Returns the delay that sending {@code byteCount} imposes on the target. */
+    long reserveSentBytes(int byteCount) {
+        return sendLimiter.reserveBytes(byteCount, clock.getMonotonicMs());
+    }
+
+    /** Returns the delay before a request for {@code byteCount}. */
+    long reserveReceivedBytes(int byteCount) {
+        return receiveLimiter.reserveBytes(byteCount, clock.getMonotonicMs());
+    }
+
+    /** Queues {@code stream} unless it is queued, and returns whether it may read. */
+    synchronized boolean admitStream(ChunkStream stream) {
+        if (!streams.contains(stream)) {
+            streams.add(stream);
+        }
+        return streams.indexOf(stream) < MAX_STREAM_COUNT;
+    }
+
+    /** Fails every stream from {@code source}, so that the queued ones do not wait for a timeout one after another. */
+    synchronized void failStreams(WorkerId source, String reason) {
+        streams.forEach(stream -> stream.failIfFrom(source, reason));
+    }
+
+    synchronized void removeStream(ChunkStream stream) {
+        if (streams.remove(stream)) {
+            streams.stream().limit(MAX_STREAM_COUNT).forEach(ChunkStream::wake);
+        }
     }
 }

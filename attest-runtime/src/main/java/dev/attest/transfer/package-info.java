@@ -1,4 +1,4 @@
-/** New copies from the immutable files of a task's owner, proved against the changelog before use. */
+/** New copies from another worker's immutable files, proved against the changelog before use. */
 @NullMarked
 package dev.attest.transfer;
 

@@ -52,7 +52,10 @@ final class TaskDispatcher {
     /** Creates the tasks of the copies on disk and of the placements read so far. */
     void start() {
         int taskCount = context.monitor().getChangelog().getPartitionCount();
-        context.directory().listPartitions().stream()
+        Stream.concat(
+                        context.directory().listPartitions().stream(),
+                        context.directory().listUnfinishedTransfers().stream())
+                .distinct()
                 .filter(partition -> partition < taskCount)
                 .forEach(partition -> createSlot(partition, loops.get(partition % loops.size())));
         IntStream.range(0, taskCount).forEach(this::updateTask);

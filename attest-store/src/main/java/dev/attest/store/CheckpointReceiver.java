@@ -1,36 +1,34 @@
 package dev.attest.store;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Writes the chunks of a {@link PinnedCheckpoint} into the directory of an empty store, in background jobs. Closing the
- * store cancels it. The next open then finds either the whole verified checkpoint or no manifest.
+ * Writes the files of a {@link PinnedCheckpoint} beside those of a closed task, in background jobs. Whenever it ends, the
+ * task's next open finds either its earlier state or the whole verified checkpoint.
  */
-public interface CheckpointReceiver {
+public interface CheckpointReceiver extends AutoCloseable {
     CommitPoint getCommit();
 
-    int getChunkCount();
+    /** Returns the chunks of the files that neither the task nor an interrupted transfer has, in the order of writing. */
+    List<FileChunk> listMissingChunks();
 
-    int getChunkBytes(int chunkIndex);
-
-    long getByteCount();
-
-    long getWrittenBytes();
-
-    /** Returns the bytes that the verification has read. It reads some more than once. */
-    long getVerifiedBytes();
+    TransferProgress getProgress();
 
     /** Returns whether the last job has ended, so that the next can start, or rethrows its failure. */
     boolean pollIdle();
 
-    /** Starts to write the next chunks. */
-    void writeChunks(List<byte[]> chunks);
+    /** Starts to write the contents of the next missing chunks. */
+    void writeChunks(List<ByteBuffer> contents);
 
     /**
-     * Starts to verify the files, and to publish the manifest if they pass.
+     * Starts to verify every entry of every file, and to publish the manifest if they pass.
      *
-     * @param anchor the {@link PinnedCheckpoint#computeAnchor} that the changelog holds
      * @param logged the changelog's record at the offset of {@link #getCommit}
      */
-    void verifyAndPublish(String anchor, CommitRecord logged);
+    void verifyAndPublish(CommitRecord logged);
+
+    /** Cancels the job. Complete files stay for the next transfer, until {@link StateDirectory#deleteReceivedFiles}. */
+    @Override
+    void close();
 }

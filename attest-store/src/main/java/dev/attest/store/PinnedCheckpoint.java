@@ -1,6 +1,6 @@
 package dev.attest.store;
 
-/** A durable checkpoint whose files no merge or expiry deletes until it is closed. Thread-safe. */
+/** A durable checkpoint whose files no merge or expiry deletes until it or its store is closed. Thread-safe. */
 public interface PinnedCheckpoint extends AutoCloseable {
     CommitPoint getCommit();
 
@@ -9,14 +9,11 @@ public interface PinnedCheckpoint extends AutoCloseable {
     byte[] encodeManifest();
 
     /**
-     * Reads and hashes one chunk. The chunks are numbered through all files, in the order of the manifest.
+     * Reads {@code chunk} into the start of {@code target}.
      *
-     * @throws IllegalArgumentException if there is no such chunk
+     * @throws IllegalArgumentException if {@code chunk} is not part of a pinned file
      */
-    byte[] readChunk(int chunkIndex);
-
-    /** Returns the hash of the manifest and of all files, in hexadecimal. Every chunk must have been read. */
-    String computeAnchor();
+    void readChunk(FileChunk chunk, byte[] target);
 
     @Override
     void close();

@@ -15,6 +15,20 @@ public interface StateDirectory extends AutoCloseable {
     TaskStore openTask(TaskIdentity identity);
 
     /**
+     * Prepares to replace the state of a closed task with a peer's checkpoint. The task counts as open until the result is closed.
+     *
+     * @param onJobDone called on any thread after each job of the receiver
+     * @throws StoreException unless {@code manifest} is a provable, later state of the task that fits on the disk
+     */
+    CheckpointReceiver receiveCheckpoint(TaskIdentity identity, byte[] manifest, Runnable onJobDone);
+
+    /** Returns the partitions that have files of an unfinished transfer, in ascending order. {@link #openTask} keeps these. */
+    List<Integer> listUnfinishedTransfers();
+
+    /** Deletes the files of an unfinished transfer, if any. The task's store may be open. */
+    void deleteReceivedFiles(int partition);
+
+    /**
      * Opens every intact task and starts to load what its owner needs, one task at a time. {@link #openTask} later
      * returns such a store if it has the expected identity. Changes no file. Called at most once, before any other use.
      */

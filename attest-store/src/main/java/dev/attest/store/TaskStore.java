@@ -112,17 +112,9 @@ public interface TaskStore extends AutoCloseable {
      */
     Snapshot openSnapshot(CommitChain chain, int targetBytes);
 
-    /** Pins the durable checkpoint, or returns null if there is no complete one. */
+    /** Pins the durable checkpoint, or returns null unless the digests of its commit can prove it. */
     @Nullable
     PinnedCheckpoint pinCheckpoint();
-
-    /**
-     * Prepares to receive the checkpoint of {@code manifest}. The store must be empty from the first chunk on.
-     *
-     * @param onJobDone called on any thread after each job of the receiver
-     * @throws StoreException if the manifest is not that of a complete copy of this task; the store stays usable
-     */
-    CheckpointReceiver receiveCheckpoint(byte[] manifest, Runnable onJobDone);
 
     long getDiskBytes();
 

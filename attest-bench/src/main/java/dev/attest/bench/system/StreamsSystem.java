@@ -19,7 +19,7 @@ import org.apache.kafka.common.errors.GroupIdNotFoundException;
 /** Kafka Streams, with static membership and the shortest timeouts that a default broker accepts. */
 public record StreamsSystem(String name, List<String> properties) implements SystemUnderTest {
     /** In changelog offsets: the default of {@code acceptable.recovery.lag}. */
-    private static final long MAX_STANDBY_LAG = 10_000;
+    public static final long MAX_STANDBY_LAG = 10_000;
 
     public static String getIdChangelogTopic(Job job) {
         return job.applicationId() + "-seen-changelog";

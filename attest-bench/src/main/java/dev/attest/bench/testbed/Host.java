@@ -68,6 +68,13 @@ public final class Host {
         runCommand("find", directory.toString(), "-type", "f", "-exec", "cat", "{}", "+");
     }
 
+    /** Copies {@code source} to the new directory {@code target} on {@code cores}, and syncs the files. */
+    public static void copyDirectory(Path source, Path target, Cores cores) {
+        runCommand(
+                "taskset", "-c", cores.toString(), "cp", "-r", "--reflink=never", source.toString(), target.toString());
+        runCommand("taskset", "-c", cores.toString(), "find", target.toString(), "-exec", "sync", "{}", "+");
+    }
+
     public static void deleteDirectory(Path directory) {
         runCommand("rm", "-rf", "--", directory.toString());
     }

@@ -20,6 +20,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 /** Turns what one worker process reports and appends into events. */
 final class ProcessObserver implements WorkerListener {
     static final String TRUNCATION_NOTE = "changelog truncation reported";
+    static final String PUBLISHED_TRANSFER_NOTE = "transfer: published";
+    static final String FAILED_TRANSFER_NOTE = "transfer: failed";
 
     private final String workerName;
     private final StateDisk disk;
@@ -57,7 +59,7 @@ final class ProcessObserver implements WorkerListener {
         hasHadDiskFault = true;
     }
 
-    /** Runs {@code action} at each later phase transition, wipe and claim, where the narrow races are. */
+    /** Runs {@code action} at each later phase transition, wipe, transfer and claim, where the narrow races are. */
     void setTrigger(Runnable action) {
         trigger = action;
     }
@@ -129,6 +131,16 @@ final class ProcessObserver implements WorkerListener {
     @Override
     public void onWipe(int partition, String reason) {
         wipeReason = reason;
+        trigger.run();
+    }
+
+    @Override
+    public void onTransferEnd(int partition, boolean isPublished) {
+        environment
+                .recorder()
+                .note(
+                        isPublished ? PUBLISHED_TRANSFER_NOTE : FAILED_TRANSFER_NOTE,
+                        getCopy(partition).toString());
         trigger.run();
     }
 

@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreOptions;
@@ -94,6 +95,11 @@ record Scenario(
                 settings.truncationDelayMs(),
                 settings.logCheckIntervalMs(),
                 nowMs < faultPeriodMs / 3 ? settings.maxFeatureLevel() : FeatureLevel.LATEST);
+    }
+
+    /** With random faults, copies of any size are transferred, and slowly enough that faults interrupt them. */
+    TransferSettings createTransferSettings() {
+        return faults.isEmpty() ? TransferSettings.DEFAULT : new TransferSettings(20_000, 0);
     }
 
     private static WorkerSettings drawSettings(Scheduler scheduler, int standbyCount) {

@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
-import dev.attest.peer.PeerNetwork;
 import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.TransferSettings;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the production worker and store, on a simulated disk, log, clock and threads. */
@@ -39,8 +37,8 @@ final class WorkerProcess {
     private final SimulatedFileSystem fileSystem;
     private final SimulatedLog log;
     private final SimulatedPeerNetwork peers;
-    private UnaryOperator<PeerNetwork> peerDecorator = UnaryOperator.identity();
-    private TransferSettings transferSettings = TransferSettings.DEFAULT;
+    private ResponseFilter responseFilter;
+    private TransferSettings transferSettings;
     private final SkewedClock clock;
     private final ProcessObserver observer;
     private final List<SimulatedThread> threads = new ArrayList<>();
@@ -59,6 +57,10 @@ final class WorkerProcess {
         this.disk = disk;
         this.environment = environment;
         this.onExit = onExit;
+        transferSettings = environment.scenario().createTransferSettings();
+        responseFilter = environment.scenario().faults().isEmpty()
+                ? ResponseFilter.NONE
+                : ResponseFilter.createBitFlips(environment.scheduler().getMonotonicMs());
         fileSystem = disk.device().mount();
         clock = new SkewedClock(environment.scheduler());
         observer = new ProcessObserver(name, disk, environment);
@@ -101,9 +103,9 @@ final class WorkerProcess {
     }
 
     /** Requires that the worker has not started. */
-    void configureTransfers(TransferSettings newSettings, UnaryOperator<PeerNetwork> decorator) {
+    void configureTransfers(TransferSettings newSettings, ResponseFilter filter) {
         transferSettings = newSettings;
-        peerDecorator = decorator;
+        responseFilter = filter;
     }
 
     SkewedClock getClock() {
@@ -258,7 +260,7 @@ final class WorkerProcess {
                         clock,
                         random,
                         observer,
-                        peerDecorator.apply(peers),
+                        responseFilter.decorateNetwork(peers),
                         transferSettings));
         worker = started;
         environment.recorder().note("worker started", name + " is " + started.getId());

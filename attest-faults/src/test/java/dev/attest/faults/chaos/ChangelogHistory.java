@@ -3,7 +3,9 @@ package dev.attest.faults.chaos;
 import dev.attest.control.WireReader;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecordDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +24,9 @@ record ChangelogHistory(int partition, List<Entry> entries) {
             List<Entry> entries = histories
                     .computeIfAbsent(record.partition(), index -> new ChangelogHistory(index, new ArrayList<>()))
                     .entries();
+            if (Arrays.equals(record.key(), "anchor".getBytes(StandardCharsets.UTF_8))) {
+                continue;
+            }
             if (record.key() != null) {
                 WireReader barrier = new WireReader("barrier", record.value(), 1);
                 barrier.readUuid();

@@ -3,47 +3,66 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.control.WireWriter;
 import dev.attest.faults.simulation.history.Event;
-import dev.attest.peer.PeerNetwork;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.invariant.EvidenceIsTrue;
+import dev.attest.faults.simulation.invariant.ExactlyOnce;
+import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
 import dev.attest.peer.PeerService;
 import dev.attest.runtime.TransferSettings;
-import dev.attest.store.CommitPoint;
 import dev.attest.store.io.Bytes;
+import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
-import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.SimulatedPeerNetwork;
-import java.lang.reflect.Proxy;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A worker with an empty disk joins the only owner. */
+/** A worker with an empty or outdated disk joins the owner of all tasks. */
 class TransferTest extends LoadedFleetTestBase {
-    private final List<CommitPoint> installedCommits = new ArrayList<>();
+    private static final long UNLIMITED = 1L << 30;
+
     private final Set<Long> commitHashes = new HashSet<>();
-    private final Set<CommitPoint> anchors = new HashSet<>();
-    private BiFunction<PeerService, byte[], byte[]> responseFilter = (service, response) -> response;
+    private ResponseFilter responseFilter = ResponseFilter.NONE;
+    private long sourceBytesPerSecond = UNLIMITED;
+    private int taskCount = TASK_COUNT;
     private long receivedBytes;
+    private int responseCount;
+    private int publishedCount;
+    private int failedCount;
+    private long lowestReplayedSequence = Long.MAX_VALUE;
 
     @Override
     void addObservers() {
-        configureMachine(0, 1);
+        configureMachine(0, sourceBytesPerSecond);
+        History history = new History(environment.workload(), taskCount);
+        environment.cluster().setListener(new LogObserver(environment, history));
+        recorder.addInvariant(new ExactlyOnce(history));
+        recorder.addInvariant(new VerifiedStateIsLastCommit(history));
+        recorder.addInvariant(new EvidenceIsTrue(history));
         recorder.addInvariant(event -> {
-            if (event instanceof Event.StoreOpened opened && opened.lastCommit() != null) {
-                installedCommits.add(opened.lastCommit());
+            if (event instanceof Event.Noted noted) {
+                publishedCount += noted.name().equals(ProcessObserver.PUBLISHED_TRANSFER_NOTE) ? 1 : 0;
+                failedCount += noted.name().equals(ProcessObserver.FAILED_TRANSFER_NOTE) ? 1 : 0;
             } else if (event instanceof Event.Applying applying) {
                 commitHashes.add(applying.commit().header().hash().low());
-                if (applying.commit().header().progress().attributes().containsKey("checkpoint")) {
-                    anchors.add(applying.commit());
+                if (applying.copy()
+                        .disk()
+                        .device()
+                        .equals(getMachine(1).getDisk().device())) {
+                    lowestReplayedSequence = Math.min(
+                            lowestReplayedSequence, applying.commit().header().sequence());
                 }
             } else if (event instanceof Event.Transitioned transition) {
                 assertThat(transition.to()).isNotEqualTo(PhaseName.HALTED);
@@ -53,72 +72,171 @@ class TransferTest extends LoadedFleetTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void everyCopyComesFromTheOwnerForOneAnchor(boolean isIdle) {
-        startWorkers(1, 1, TASK_COUNT, 20_000);
+    void newCopiesReadOnlyTheTailOfTheChangelog(boolean isIdle) {
+        startSource();
         if (isIdle) {
             producer.stop();
             runFor(10_000);
         }
-        startTarget(1);
+        startTarget(UNLIMITED);
         runFor(20_000);
 
-        assertCopiesAreComplete(TASK_COUNT);
-        assertThat(anchors).hasSize(TASK_COUNT);
+        assertCopiesAreComplete(taskCount);
+        assertThat(lowestReplayedSequence).isGreaterThan(1);
     }
 
     @Test
     void transferResumesAfterLostConnections() {
-        startWorkers(1, 1, TASK_COUNT, 20_000);
-        startTarget(10);
-        SimulatedPeerNetwork network = fleet.machines().get(0).getProcess().getPeers();
+        startSource();
+        startTarget(getSourceBytes() / 10);
+        runFor(5_000);
+        SimulatedPeerNetwork network = getMachine(0).getProcess().getPeers();
         network.setFault(SimulatedPeerNetwork.Fault.RESET);
         runFor(2_000);
-        assertThat(installedCommits).hasSizeLessThan(TASK_COUNT);
+        assertThat(publishedCount).isLessThan(taskCount);
         network.setFault(SimulatedPeerNetwork.Fault.NONE);
         runFor(30_000);
 
-        assertCopiesAreComplete(TASK_COUNT);
+        assertCopiesAreComplete(taskCount);
+        assertThat(failedCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eitherSideLimitsTheRate(boolean isSourceLimited) {
+        long bytesPerSecond = 15_000;
+        sourceBytesPerSecond = isSourceLimited ? bytesPerSecond : UNLIMITED;
+        startSource();
+        startTarget(isSourceLimited ? UNLIMITED : bytesPerSecond);
+        long startMs = scheduler.getMonotonicMs();
+        while (publishedCount < taskCount && scheduler.getMonotonicMs() < startMs + 600_000) {
+            runFor(100);
+        }
+
+        assertThat(publishedCount).isEqualTo(taskCount);
+        assertThat(1000.0 * receivedBytes / (scheduler.getMonotonicMs() - startMs))
+                .isBetween(0.7 * bytesPerSecond, 1.3 * bytesPerSecond);
     }
 
     @Test
     void stoppingOwnerWaitsForATransferThatOutlastsItsTimeout() {
-        startWorkers(1, 1, TASK_COUNT, 20_000);
+        startSource();
         producer.stop();
-        startTarget(70);
-        WorkerProcess leaving = fleet.machines().get(0).getProcess();
-        fleet.machines().get(0).setEnabled(false);
+        startTarget(getSourceBytes() / 70);
+        runFor(5_000);
+        WorkerProcess leaving = getMachine(0).getProcess();
+        getMachine(0).setEnabled(false);
         leaving.requestStop();
 
         for (int second = 0; second < 110; second++) {
             runFor(1_000);
-            assertThat(countCopies(PhaseName.RUNNING)).isGreaterThanOrEqualTo(TASK_COUNT - 1);
+            assertThat(countCopies(PhaseName.RUNNING)).isGreaterThanOrEqualTo(taskCount - 1);
             if (second == 40) {
                 assertThat(leaving.isAlive()).isTrue();
-                assertThat(IntStream.range(0, TASK_COUNT)
-                                .boxed()
-                                .flatMap(partition -> fleet.listCopies(partition).stream()))
-                        .anyMatch(copy -> copy.isRebuilding() && copy.transfer() != null);
+                assertThat(listTargetCopies()).anyMatch(copy -> copy.transfer() != null);
             }
         }
         assertThat(leaving.isAlive()).isFalse();
-        assertThat(installedCommits).hasSize(TASK_COUNT);
+        assertThat(publishedCount).isEqualTo(taskCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void eitherSideCanLosePowerAtEveryResponse(int machineIndex) {
+        int crashIndex = 1;
+        while (new TransferTest().crashAtResponse(machineIndex, crashIndex)) {
+            crashIndex++;
+        }
+        assertThat(crashIndex).isGreaterThan(5);
+    }
+
+    /** Returns false if the transfers had fewer than {@code crashIndex} responses. */
+    private boolean crashAtResponse(int machineIndex, int crashIndex) {
+        taskCount = 2;
+        responseFilter = (service, response) -> {
+            if (responseCount == crashIndex) {
+                scheduler.schedule(0, () -> {
+                    configureMachine(machineIndex, UNLIMITED);
+                    getMachine(machineIndex).crash(true);
+                });
+            }
+            return response;
+        };
+        startSource();
+        startTarget(UNLIMITED);
+        runFor(30_000);
+        assertCopiesAreComplete(publishedCount);
+        return responseCount >= crashIndex;
     }
 
     @Test
-    void changelogReplacesACrashedSource() {
-        startWorkers(1, 1, TASK_COUNT, 20_000);
-        startTarget(20);
-        fleet.machines().get(0).setEnabled(false);
-        fleet.machines().get(0).crash(true);
-        runFor(10_000);
+    void changelogReplacesASourceThatIsGone() {
+        startSource();
+        startTarget(getSourceBytes() / 20);
+        runFor(5_000);
+        getMachine(0).setEnabled(false);
+        getMachine(0).crash(true);
+        runFor(5_000);
 
-        assertThat(installedCommits).hasSizeLessThan(TASK_COUNT);
-        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT);
+        assertThat(publishedCount).isLessThan(taskCount);
+        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(taskCount);
+        assertThat(listTargetFiles()).noneMatch(file -> file.endsWith("TRANSFER"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DROP", "RESET"})
+    void changelogReplacesASourceBehindAFirewall(SimulatedPeerNetwork.Fault fault) {
+        startSource();
+        getMachine(0).getProcess().getPeers().setFault(fault);
+        startTarget(UNLIMITED);
+        runFor(4_000);
+        assertThat(lowestReplayedSequence).isEqualTo(1);
+        runFor(20_000);
+
+        assertCopiesAreComplete(0);
+    }
+
+    @Test
+    void standbyIsTheSourceIfTheOwnerSendsNoFiles() {
+        sourceBytesPerSecond = 0;
+        startWorkers(2, 2, taskCount, 0);
+        configureMachine(1, UNLIMITED);
+        runFor(30_000);
+        assertThat(listTargetCopies()).anyMatch(copy -> copy.phase() == PhaseName.STANDBY);
+        int earlierCount = publishedCount;
+        configureMachine(2, UNLIMITED);
+        getMachine(2).setEnabled(true);
+        runFor(20_000);
+
+        assertThat(countCopies(PhaseName.STANDBY)).isEqualTo(2L * taskCount);
+        assertThat(publishedCount - earlierCount).isEqualTo(taskCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 600_000})
+    void onlyACopyThatIsFarBehindIsReplaced(int absenceMs) {
+        taskCount = 1;
+        startSource();
+        runFor(100_000);
+        startTarget(UNLIMITED);
+        runFor(20_000);
+        getMachine(1).setEnabled(false);
+        getMachine(1).crash(false);
+        runFor(absenceMs);
+        publishedCount = 0;
+        startTarget(UNLIMITED);
+        while (getMachine(1).getProcess() == null) {
+            runFor(1);
+        }
+        getMachine(1).getProcess().getConnection().setMaxLatencyMs(100);
+        runFor(40_000);
+
+        assertCopiesAreComplete(absenceMs > 2_000 ? 1 : 0);
     }
 
     @Test
     void changelogReplacesACorruptSource() {
-        assertNothingIsInstalled((service, response) -> {
+        assertEveryTransferFails((service, response) -> {
             if (service == PeerService.FILE) {
                 response[0] ^= 1;
             }
@@ -127,82 +245,109 @@ class TransferTest extends LoadedFleetTestBase {
     }
 
     @Test
-    void changelogReplacesASourceThatNamesACommitWithoutTheAnchor() {
-        assertNothingIsInstalled(
-                (service, response) -> response.length == Long.BYTES ? new byte[Long.BYTES] : response);
+    void manifestWithoutItsAnchorIsRefusedBeforeItsFilesAreRead() {
+        taskCount = 1;
+        assertEveryTransferFails((service, response) -> response.length > 0 && service == PeerService.CHECKPOINT
+                ? replaceAnchor(response, new byte[1])
+                : response);
+        assertThat(receivedBytes).isZero();
     }
 
     @Test
     void forkedSourceIsRefusedBeforeItsFilesAreRead() {
-        assertNothingIsInstalled((service, response) -> {
-            int checksumOffset = response.length - Long.BYTES;
-            for (int offset = 0; service == PeerService.CHECKPOINT && offset < checksumOffset; offset++) {
-                if (commitHashes.contains(Bytes.getLong(response, offset))) {
-                    response[offset] ^= 1;
-                    Bytes.putLong(
-                            response, checksumOffset, Hashing.xxh3_64().hashBytesToLong(response, 0, checksumOffset));
-                }
-            }
-            return response;
-        });
+        taskCount = 1;
+        assertEveryTransferFails((service, response) ->
+                response.length > 0 && service == PeerService.CHECKPOINT ? forkOffer(response) : response);
         assertThat(receivedBytes).isZero();
     }
 
-    private void assertNothingIsInstalled(BiFunction<PeerService, byte[], byte[]> filter) {
-        List<byte[]> changedResponses = new ArrayList<>();
-        responseFilter = (service, response) -> {
-            byte[] changed = filter.apply(service, response.clone());
-            if (!Arrays.equals(changed, response)) {
-                changedResponses.add(changed);
+    /** Changes the commit hashes in the manifest, which follows the anchor's offset and ends in a checksum. */
+    private byte[] forkOffer(byte[] offer) {
+        int checksumOffset = offer.length - Long.BYTES;
+        for (int offset = 0; offset < checksumOffset; offset++) {
+            if (commitHashes.contains(Bytes.getLong(offer, offset))) {
+                offer[offset] ^= 1;
             }
-            return changed;
-        };
-        startWorkers(1, 1, TASK_COUNT, 20_000);
-        startTarget(1);
+        }
+        Bytes.putLong(
+                offer,
+                checksumOffset,
+                Hashing.xxh3_64().hashBytesToLong(offer, Long.BYTES, checksumOffset - Long.BYTES));
+        return replaceAnchor(offer, Arrays.copyOfRange(offer, Long.BYTES, offer.length));
+    }
+
+    /** Appends the anchor of {@code manifest} to the changelog of task 0, and lets {@code offer} name it. */
+    private byte[] replaceAnchor(byte[] offer, byte[] manifest) {
+        try {
+            byte[] value = new WireWriter(1)
+                    .writeBytes(MessageDigest.getInstance("SHA-256").digest(manifest))
+                    .toByteArray();
+            ProducerRecord<byte[], byte[]> anchor = new ProducerRecord<>(
+                    environment.getTopics().getChangelog(), 0, "anchor".getBytes(StandardCharsets.UTF_8), value);
+            Bytes.putLong(offer, 0, environment.cluster().append(anchor));
+            return offer;
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private void assertEveryTransferFails(ResponseFilter filter) {
+        responseFilter = filter;
+        startSource();
+        startTarget(UNLIMITED);
         runFor(20_000);
 
-        assertThat(changedResponses).hasSizeGreaterThanOrEqualTo(TASK_COUNT);
+        assertThat(failedCount).isGreaterThanOrEqualTo(taskCount);
         assertCopiesAreComplete(0);
     }
 
+    /** Ends with a failover, at which the invariants compare each of the target's copies with the model. */
     private void assertCopiesAreComplete(int transferCount) {
-        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT);
-        assertThat(countCopies(PhaseName.STANDBY)).isEqualTo(TASK_COUNT);
-        assertThat(installedCommits).hasSize(transferCount);
+        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(taskCount);
+        assertThat(countCopies(PhaseName.STANDBY)).isEqualTo(taskCount);
+        assertThat(publishedCount).isEqualTo(transferCount);
+        assertThat(listTargetFiles()).noneMatch(file -> file.endsWith("TRANSFER"));
+        getMachine(0).setEnabled(false);
+        getMachine(0).crash(false);
+        runFor(10_000);
+        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(taskCount);
+        assertThat(wipes).isEmpty();
     }
 
-    /** The target cannot fetch the changelog in its first 3 s, so that no rebuild ends before the offer arrives. */
-    private void startTarget(int transferSeconds) {
-        configureMachine(1, fleet.machines().get(0).getDisk().device().getUsedBytes() / transferSeconds);
-        fleet.machines().get(1).setEnabled(true);
-        runFor(5_000);
+    private void startSource() {
+        startWorkers(1, 1, taskCount, 20_000);
+    }
+
+    private void startTarget(long bytesPerSecond) {
+        configureMachine(1, bytesPerSecond);
+        getMachine(1).setEnabled(true);
     }
 
     private void configureMachine(int index, long bytesPerSecond) {
-        long fetchStartMs = scheduler.getMonotonicMs() + 3_000;
-        List<Route> routes = IntStream.range(0, TASK_COUNT)
-                .mapToObj(partition -> new Route(
-                        Route.Kind.FETCH,
-                        new TopicPartition(environment.getTopics().getChangelog(), partition)))
-                .toList();
-        fleet.machines().get(index).setOnNextStart(process -> {
-            process.configureTransfers(new TransferSettings(bytesPerSecond, 0), this::filterResponses);
-            process.getConnection()
-                    .setRoutesDown(route -> scheduler.getMonotonicMs() < fetchStartMs && routes.contains(route));
-        });
+        getMachine(index)
+                .setOnNextStart(process ->
+                        process.configureTransfers(new TransferSettings(bytesPerSecond, 0), this::observeResponse));
     }
 
-    private PeerNetwork filterResponses(PeerNetwork network) {
-        return (PeerNetwork) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {PeerNetwork.class}, (proxy, method, arguments) -> {
-                    Object result = method.invoke(network, arguments);
-                    if (!method.getName().equals("sendRequest")) {
-                        return result;
-                    }
-                    return ((CompletableFuture<?>) result).thenApply(response -> {
-                        receivedBytes += arguments[1] == PeerService.FILE ? ((byte[]) response).length : 0;
-                        return responseFilter.apply((PeerService) arguments[1], (byte[]) response);
-                    });
-                });
+    private byte[] observeResponse(PeerService service, byte[] response) {
+        responseCount += service == PeerService.FILE || service == PeerService.CHECKPOINT ? 1 : 0;
+        receivedBytes += service == PeerService.FILE ? response.length : 0;
+        return responseFilter.filterResponse(service, response);
+    }
+
+    private Machine getMachine(int index) {
+        return fleet.machines().get(index);
+    }
+
+    private long getSourceBytes() {
+        return getMachine(0).getDisk().device().getUsedBytes();
+    }
+
+    private List<Path> listTargetFiles() {
+        return getMachine(1).getDisk().device().listFiles();
+    }
+
+    private List<CopyReport> listTargetCopies() {
+        return getMachine(1).getProcess().getStatus().report().copies();
     }
 }

@@ -4,61 +4,82 @@ import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.FileChunk;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
-import dev.attest.store.io.FileSystem;
+import dev.attest.store.TransferProgress;
+import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.FileReference;
 import dev.attest.store.table.JobContext;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Owns the rule that a received manifest is published only after its files are synced and proved against the log. */
+/** Owns the rule that a received manifest replaces a task's own only if it is later, and proved against the log. */
 final class CheckpointInstaller implements CheckpointReceiver {
-    private static final Logger LOG = LoggerFactory.getLogger(CheckpointInstaller.class);
-
-    /** Limits dirty pages, behind which the syncs of checkpoints would wait. */
-    private static final int SYNC_INTERVAL_BYTES = 64 * CheckpointChunks.CHUNK_BYTES;
-
     private final SharedResources shared;
     private final TaskDirectory directory;
     private final byte[] manifestBytes;
     private final Manifest manifest;
-    private final CheckpointChunks chunks;
-    private final Runnable emptyStoreCheck;
     private final Runnable onJobDone;
-    private final AtomicLong writtenBytes = new AtomicLong();
+    private final Runnable onClose;
+    private final ChunkWriter writer;
+    private final long totalBytes;
+    private final AtomicLong receivedBytes = new AtomicLong();
     private final AtomicLong verifiedBytes = new AtomicLong();
     private @Nullable BackgroundJob job;
-    private FileSystem.@Nullable WritableFile file;
-    private int nextChunkIndex;
+    private boolean hasWrittenOffer;
+    private boolean isClosed;
 
+    /** Changes no file. */
     CheckpointInstaller(
             SharedResources shared,
-            TaskDirectory directory,
             TaskIdentity identity,
+            TaskDirectory directory,
             byte[] manifestBytes,
-            Runnable emptyStoreCheck,
-            Runnable onJobDone) {
+            Runnable onJobDone,
+            Runnable onClose) {
         this.shared = shared;
         this.directory = directory;
         this.manifestBytes = manifestBytes;
-        this.emptyStoreCheck = emptyStoreCheck;
         this.onJobDone = onJobDone;
+        this.onClose = onClose;
         manifest = Manifest.decode(manifestBytes);
-        if (!manifest.identity().equals(identity)) {
-            throw new CorruptionException(
-                    "the checkpoint belongs to " + manifest.identity() + ", expected " + identity);
+        checkManifest(manifest, identity, directory.readManifest());
+        List<FileReference> missingFiles = directory.selectMissingFiles(manifest.listFiles());
+        totalBytes = sumBytes(manifest.listFiles());
+        long missingBytes = sumBytes(missingFiles);
+        long freeBytes = directory.getFreeBytes();
+        if (missingBytes > freeBytes) {
+            throw new StoreException(
+                    "the checkpoint needs " + missingBytes + " bytes, but only " + freeBytes + " are free", null);
         }
-        if (!manifest.range().isComplete()) {
-            throw new CorruptionException("the checkpoint is part of an unfinished rebuild");
+        receivedBytes.set(totalBytes - missingBytes);
+        writer = new ChunkWriter(directory, missingFiles);
+    }
+
+    private static void checkManifest(Manifest offered, TaskIdentity identity, @Nullable Manifest own) {
+        if (!offered.identity().equals(identity)) {
+            throw new CorruptionException("the checkpoint belongs to " + offered.identity() + ", expected " + identity);
         }
-        chunks = new CheckpointChunks(manifestBytes, manifest.listFiles());
+        long sequence = offered.getCommit().header().sequence();
+        if (!offered.isProvable()) {
+            throw new CorruptionException("the digests of commit " + sequence + " cannot prove the checkpoint");
+        }
+        if (own != null && sequence <= own.getCommit().header().sequence()) {
+            throw new CorruptionException("the checkpoint has commit " + sequence + ", but the copy already has commit "
+                    + own.getCommit().header().sequence());
+        }
+    }
+
+    /** Saturates, since the lengths come from a peer. */
+    private static long sumBytes(List<FileReference> files) {
+        return (long) files.stream()
+                .mapToDouble(file -> Math.abs((double) file.getDiskBytes()))
+                .sum();
     }
 
     @Override
@@ -67,28 +88,13 @@ final class CheckpointInstaller implements CheckpointReceiver {
     }
 
     @Override
-    public int getChunkCount() {
-        return chunks.getCount();
+    public List<FileChunk> listMissingChunks() {
+        return writer.listChunks();
     }
 
     @Override
-    public int getChunkBytes(int chunkIndex) {
-        return chunks.getChunk(chunkIndex).length();
-    }
-
-    @Override
-    public long getByteCount() {
-        return chunks.getByteCount();
-    }
-
-    @Override
-    public long getWrittenBytes() {
-        return writtenBytes.get();
-    }
-
-    @Override
-    public long getVerifiedBytes() {
-        return verifiedBytes.get();
+    public TransferProgress getProgress() {
+        return new TransferProgress(totalBytes, receivedBytes.get(), verifiedBytes.get());
     }
 
     @Override
@@ -101,82 +107,60 @@ final class CheckpointInstaller implements CheckpointReceiver {
     }
 
     @Override
-    public void writeChunks(List<byte[]> contents) {
+    public void writeChunks(List<ByteBuffer> contents) {
         startJob(JobQueue.Priority.TRANSFER, context -> {
-            for (byte[] content : contents) {
+            if (!hasWrittenOffer) {
+                hasWrittenOffer = true;
+                directory.writeOffer(manifestBytes);
+            }
+            for (ByteBuffer content : contents) {
                 context.checkCancelled();
-                writeChunk(content);
+                receivedBytes.addAndGet(content.remaining());
+                writer.writeChunk(content);
             }
         });
     }
 
-    private void writeChunk(byte[] content) {
-        CheckpointChunks.Chunk chunk = chunks.getChunk(nextChunkIndex);
-        if (content.length != chunk.length()) {
-            throw new CorruptionException(
-                    "chunk " + nextChunkIndex + " has " + content.length + " bytes, expected " + chunk.length());
-        }
-        chunks.hashChunk(nextChunkIndex++, content);
-        try {
-            if (file == null) {
-                file = directory.createRawFile(chunk.file());
-            }
-            file.append(ByteBuffer.wrap(content));
-            if (chunk.isLastOfFile() || (chunk.position() + chunk.length()) % SYNC_INTERVAL_BYTES == 0) {
-                file.sync();
-            }
-            if (chunk.isLastOfFile()) {
-                file.close();
-                file = null;
-            }
-        } catch (IOException e) {
-            throw new StoreException("cannot write " + chunk.file().getFileName() + ": " + e, e);
-        }
-        writtenBytes.addAndGet(content.length);
-    }
-
     @Override
-    public void verifyAndPublish(String anchor, CommitRecord logged) {
+    public void verifyAndPublish(CommitRecord logged) {
         startJob(JobQueue.Priority.TRANSFER_VERIFICATION, context -> {
-            String actual = chunks.computeAnchor();
-            if (!actual.equals(anchor)) {
-                throw new CorruptionException("the checkpoint has the hash " + actual + ", but the log has " + anchor);
-            }
             TaskReport.Content content = TaskInspector.verifyFiles(
                     shared.fileSystem(),
                     manifest,
-                    reference -> directory.openFile(reference).observeReads(byteCount -> {
-                        context.checkCancelled();
-                        verifiedBytes.addAndGet(byteCount);
-                    }),
-                    unusedAudit -> {});
+                    file -> openObservedFile(file, context),
+                    TaskInspector::verifyEntries);
             TaskInspector.verifyAgainstLog(content, logged);
             directory.publishManifest(manifestBytes);
         });
     }
 
+    /** Reads of the result check for cancellation, and count as progress up to the size of the file. */
+    private BlockFile openObservedFile(FileReference file, JobContext context) {
+        AtomicLong unreadBytes = new AtomicLong(file.getDiskBytes());
+        return directory.openFile(file).observeReads(byteCount -> {
+            context.checkCancelled();
+            verifiedBytes.addAndGet(Math.max(0, Math.min(byteCount, unreadBytes.getAndAdd(-byteCount))));
+        });
+    }
+
     private void startJob(JobQueue.Priority priority, Consumer<JobContext> work) {
-        emptyStoreCheck.run();
-        if (!pollIdle()) {
-            throw new IllegalStateException("the previous job of the transfer has not ended");
+        if (isClosed || !pollIdle()) {
+            throw new IllegalStateException("the receiver is closed, or its previous job has not ended");
         }
         job = new BackgroundJob(directory, 0, work);
         job.setDoneAction(onJobDone);
         shared.jobs().submitJob(job, priority, 0);
     }
 
-    /** Waits only for a job that is executing. Never throws. */
-    void cancel() {
-        if (job != null) {
-            job.cancel();
-        }
-        try {
-            if (file != null) {
-                file.close();
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            if (job != null) {
+                job.cancel();
             }
-        } catch (IOException e) {
-            LOG.warn("Cannot close an unfinished file of a transfer", e);
+            writer.close();
+            onClose.run();
         }
-        file = null;
     }
 }

@@ -1,23 +1,24 @@
 package dev.attest.store.engine;
 
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FileChunk;
 import dev.attest.store.PinnedCheckpoint;
 import dev.attest.store.io.FileReference;
-import java.util.Set;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The {@link PinnedCheckpoint} of a {@link ManifestPublisher}. It reads only the files that its manifest names. */
 final class CheckpointPin implements PinnedCheckpoint {
     private final TaskDirectory directory;
     private final Manifest manifest;
-    private final Set<FileReference> files;
-    private final CheckpointChunks chunks;
+    private final Map<Long, FileReference> filesById;
     private volatile boolean isClosed;
 
     CheckpointPin(TaskDirectory directory, Manifest manifest) {
         this.directory = directory;
         this.manifest = manifest;
-        files = Set.copyOf(manifest.listFiles());
-        chunks = new CheckpointChunks(manifest.encode(), manifest.listFiles());
+        filesById = manifest.listFiles().stream().collect(Collectors.toMap(FileReference::id, file -> file));
     }
 
     boolean isClosed() {
@@ -25,7 +26,7 @@ final class CheckpointPin implements PinnedCheckpoint {
     }
 
     boolean containsFile(FileReference file) {
-        return files.contains(file);
+        return filesById.containsKey(file.id());
     }
 
     @Override
@@ -35,7 +36,9 @@ final class CheckpointPin implements PinnedCheckpoint {
 
     @Override
     public long getByteCount() {
-        return chunks.getByteCount();
+        return filesById.values().stream()
+                .mapToLong(FileReference::getDiskBytes)
+                .sum();
     }
 
     @Override
@@ -44,19 +47,12 @@ final class CheckpointPin implements PinnedCheckpoint {
     }
 
     @Override
-    public byte[] readChunk(int chunkIndex) {
-        if (isClosed) {
-            throw new IllegalStateException("the checkpoint is no longer pinned");
+    public void readChunk(FileChunk chunk, byte[] target) {
+        FileReference file = isClosed ? null : filesById.get(chunk.fileId());
+        if (file == null || chunk.position() < 0 || chunk.position() > file.getDiskBytes() - chunk.length()) {
+            throw new IllegalArgumentException(chunk + " is not part of a pinned file");
         }
-        CheckpointChunks.Chunk chunk = chunks.getChunk(chunkIndex);
-        byte[] content = directory.readRawBytes(chunk.file(), chunk.position(), chunk.length());
-        chunks.hashChunk(chunkIndex, content);
-        return content;
-    }
-
-    @Override
-    public String computeAnchor() {
-        return chunks.computeAnchor();
+        directory.readRawBytes(file, chunk.position(), ByteBuffer.wrap(target, 0, chunk.length()));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -40,7 +39,6 @@ final class LocalTaskStore implements TaskStore {
     private TaskState state;
     private Maintenance maintenance;
     private @Nullable TaskWriteBuffer buffer;
-    private @Nullable CheckpointInstaller installer;
     private CopyRole role = CopyRole.STANDBY;
     private FormatVersion minVersion = FormatVersion.V1;
 
@@ -274,19 +272,6 @@ final class LocalTaskStore implements TaskStore {
         return maintenance.publisher.pinCheckpoint();
     }
 
-    @Override
-    public CheckpointReceiver receiveCheckpoint(byte[] manifest, Runnable onJobDone) {
-        cancelInstaller();
-        installer = new CheckpointInstaller(shared, directory, identity, manifest, this::requireEmpty, onJobDone);
-        return installer;
-    }
-
-    private void cancelInstaller() {
-        if (installer != null) {
-            installer.cancel();
-        }
-    }
-
     private void requireEmpty() {
         requireUsable();
         if (state.getLastCommit() != null) {
@@ -344,7 +329,6 @@ final class LocalTaskStore implements TaskStore {
     /** Cancels all jobs and releases all memory and descriptors. */
     private void fail(String reason) {
         failure = reason;
-        cancelInstaller();
         maintenance.close();
         dropBuffer();
         state.close();

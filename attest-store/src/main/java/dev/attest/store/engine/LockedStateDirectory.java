@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
 import dev.attest.store.StateDirectories;
@@ -15,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -36,7 +36,10 @@ public final class LockedStateDirectory implements StateDirectory {
     private final SplittableRandom random;
     private final Closeable lock;
     private final UUID directoryId;
-    private final Map<Integer, Optional<TaskStore>> openTasks = new TreeMap<>();
+
+    /** The action that closes the store or receiver of each open task. */
+    private final Map<Integer, Runnable> openTasks = new TreeMap<>();
+
     private final Map<Integer, LocalTaskStore> preloadedTasks = new ConcurrentSkipListMap<>();
     private boolean isClosed;
 
@@ -80,7 +83,17 @@ public final class LockedStateDirectory implements StateDirectory {
 
     @Override
     public List<Integer> listPartitions() {
-        return TaskDirectory.listPartitions(shared.fileSystem(), path);
+        return TaskDirectory.listPartitions(shared.fileSystem(), path, Manifest.FILE_NAME);
+    }
+
+    @Override
+    public List<Integer> listUnfinishedTransfers() {
+        return TaskDirectory.listPartitions(shared.fileSystem(), path, TaskDirectory.OFFER_FILE_NAME);
+    }
+
+    @Override
+    public void deleteReceivedFiles(int partition) {
+        createTaskDirectory(partition).deleteOffer();
     }
 
     @Override
@@ -95,7 +108,7 @@ public final class LockedStateDirectory implements StateDirectory {
     }
 
     private void openIfIntact(int partition) {
-        Manifest manifest = new TaskDirectory(shared.fileSystem(), path, partition).readManifest();
+        Manifest manifest = createTaskDirectory(partition).readManifest();
         if (manifest != null && manifest.identity().partition() == partition) {
             LocalTaskStore store = createStore(manifest.identity());
             if (store.getEvidence().kind() == Evidence.Kind.INTACT) {
@@ -120,41 +133,70 @@ public final class LockedStateDirectory implements StateDirectory {
         return store;
     }
 
+    @Override
+    public CheckpointReceiver receiveCheckpoint(TaskIdentity identity, byte[] manifest, Runnable onJobDone) {
+        int partition = identity.partition();
+        reserveTask(partition);
+        try {
+            CheckpointReceiver receiver = new CheckpointInstaller(
+                    shared,
+                    identity,
+                    createTaskDirectory(partition),
+                    manifest,
+                    onJobDone,
+                    () -> releaseTask(partition));
+            setCloseAction(partition, receiver::close);
+            return receiver;
+        } catch (RuntimeException e) {
+            releaseTask(partition);
+            throw e;
+        }
+    }
+
     private LocalTaskStore createStore(TaskIdentity identity) {
         int partition = identity.partition();
-        long seed;
-        synchronized (this) {
-            if (isClosed || openTasks.putIfAbsent(partition, Optional.empty()) != null) {
-                throw new IllegalStateException(
-                        isClosed ? path + " is closed" : "task " + partition + " is already open");
-            }
-            seed = random.nextLong();
-        }
+        reserveTask(partition);
         LocalTaskStore store = new LocalTaskStore(
-                shared, identity, new TaskDirectory(shared.fileSystem(), path, partition), seed, () -> {
-                    synchronized (this) {
-                        openTasks.remove(partition);
-                    }
-                });
-        synchronized (this) {
-            openTasks.put(partition, Optional.of(store));
-        }
+                shared, identity, createTaskDirectory(partition), drawSeed(), () -> releaseTask(partition));
+        setCloseAction(partition, store::close);
         return store;
+    }
+
+    private TaskDirectory createTaskDirectory(int partition) {
+        return new TaskDirectory(shared.fileSystem(), path, partition);
+    }
+
+    private synchronized long drawSeed() {
+        return random.nextLong();
+    }
+
+    private synchronized void reserveTask(int partition) {
+        if (isClosed || openTasks.putIfAbsent(partition, () -> {}) != null) {
+            throw new IllegalStateException(isClosed ? path + " is closed" : "task " + partition + " is already open");
+        }
+    }
+
+    private synchronized void setCloseAction(int partition, Runnable action) {
+        openTasks.put(partition, action);
+    }
+
+    private synchronized void releaseTask(int partition) {
+        openTasks.remove(partition);
     }
 
     /** Closes the tasks that are still open, so that no job writes after the lock is released. */
     @Override
     public void close() {
-        List<TaskStore> stores;
+        List<Runnable> closeActions;
         synchronized (this) {
             if (isClosed) {
                 return;
             }
             isClosed = true;
             preloadedTasks.clear();
-            stores = openTasks.values().stream().flatMap(Optional::stream).toList();
+            closeActions = List.copyOf(openTasks.values());
         }
-        stores.forEach(TaskStore::close);
+        closeActions.forEach(Runnable::run);
         releaseLock(lock);
     }
 

@@ -18,6 +18,7 @@ import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.io.TaggedFields;
+import dev.attest.store.set.WindowedSetFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -131,6 +132,15 @@ record Manifest(TaskIdentity identity, AppliedRange range, List<TableEntry> tabl
 
     CommitPoint getCommit() {
         return range.lastCommit();
+    }
+
+    /** Returns whether the files hold the whole state, and the digests of the commit cover every live entry. */
+    boolean isProvable() {
+        return range.isComplete()
+                && getCommit().header().getStateDigest() != CommitHeader.NO_DIGEST
+                && tables.stream()
+                        .allMatch(table -> table.definition().kind() == StoreDefinition.Kind.KEY_VALUE
+                                || WindowedSetFactory.hasLoggedDigests(new ByteReader(table.section()), getVersion()));
     }
 
     List<FileReference> listFiles() {

@@ -46,10 +46,10 @@ final class ManifestPublisher {
         durable = manifest;
     }
 
-    /** Keeps the files of the durable manifest until the result is closed. Returns null unless it is complete. */
+    /** Keeps the files of the durable manifest until the result is closed. Returns null unless it is provable. */
     @Nullable
     CheckpointPin pinCheckpoint() {
-        if (durable == null || !durable.range().isComplete()) {
+        if (durable == null || !durable.isProvable()) {
             return null;
         }
         CheckpointPin pin = new CheckpointPin(directory, durable);
@@ -100,6 +100,7 @@ final class ManifestPublisher {
     }
 
     void close() {
+        pins.forEach(CheckpointPin::close);
         if (job != null) {
             job.cancel();
         }

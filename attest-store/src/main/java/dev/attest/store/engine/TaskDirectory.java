@@ -1,6 +1,8 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.StoreException;
+import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.FileReference;
@@ -10,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * before a manifest names it, and is deleted only when no manifest that names it can return after a power loss.
  */
 final class TaskDirectory {
+    /** Holds the <em>offer</em>: the manifest of an unfinished transfer, whose complete files a restart keeps. */
+    static final String OFFER_FILE_NAME = "TRANSFER";
+
     private final FileSystem fileSystem;
     private final Path parent;
     private final Path path;
@@ -31,14 +37,15 @@ final class TaskDirectory {
         path = applicationDirectory.resolve(Integer.toString(partition));
     }
 
-    static List<Integer> listPartitions(FileSystem fileSystem, Path applicationDirectory) {
+    /** Returns the partitions whose directories contain {@code fileName}. */
+    static List<Integer> listPartitions(FileSystem fileSystem, Path applicationDirectory, String fileName) {
         List<Integer> partitions = new ArrayList<>();
         try {
             for (String name : fileSystem.listDirectory(applicationDirectory)) {
                 if (name.matches("0|[1-9][0-9]{0,8}")
                         && fileSystem
                                 .listDirectory(applicationDirectory.resolve(name))
-                                .contains(Manifest.FILE_NAME)) {
+                                .contains(fileName)) {
                     partitions.add(Integer.parseInt(name));
                 }
             }
@@ -72,21 +79,86 @@ final class TaskDirectory {
         return new BlockFileWriter(fileSystem, path, id, cancellationCheck);
     }
 
-    /** Reads bytes as the disk holds them, with their checksums. */
-    byte[] readRawBytes(FileReference reference, long position, int byteCount) {
+    /** Fills {@code target} with bytes as the disk holds them, with their checksums. */
+    void readRawBytes(FileReference reference, long position, ByteBuffer target) {
         try (FileSystem.ReadableFile file = fileSystem.openFile(path.resolve(reference.getFileName()))) {
-            byte[] bytes = new byte[byteCount];
-            file.read(ByteBuffer.wrap(bytes), position);
-            return bytes;
+            file.read(target, position);
         } catch (IOException e) {
             throw describeFailure("read " + reference.getFileName(), e);
         }
     }
 
-    /** Creates a file for the results of another copy's {@link #readRawBytes}. */
-    FileSystem.WritableFile createRawFile(FileReference reference) throws IOException {
-        createDirectory();
-        return fileSystem.createFile(path.resolve(reference.getFileName()));
+    long getFreeBytes() {
+        return fileSystem.getFreeBytes(parent);
+    }
+
+    List<FileReference> selectMissingFiles(List<FileReference> files) {
+        try {
+            Set<String> names = Set.copyOf(fileSystem.listDirectory(path));
+            return files.stream()
+                    .filter(file -> !names.contains(file.getFileName()))
+                    .toList();
+        } catch (IOException e) {
+            throw describeFailure("list the files", e);
+        }
+    }
+
+    /** Keeps the files of a peer's {@code manifest} from now on, instead of those of an earlier offer. */
+    void writeOffer(byte[] manifest) {
+        try {
+            createDirectory();
+            SmallFiles.replaceFile(fileSystem, path, OFFER_FILE_NAME, manifest);
+        } catch (IOException e) {
+            throw describeFailure("write " + OFFER_FILE_NAME, e);
+        }
+        deleteUnnamedFiles(listNamedFiles());
+    }
+
+    /** Creates a temporary file for the results of another copy's {@link #readRawBytes}. */
+    FileSystem.WritableFile createReceivedFile(FileReference reference) throws IOException {
+        return fileSystem.createFile(resolveTemporaryFile(reference));
+    }
+
+    void renameReceivedFile(FileReference reference) throws IOException {
+        fileSystem.rename(resolveTemporaryFile(reference), path.resolve(reference.getFileName()));
+    }
+
+    private Path resolveTemporaryFile(FileReference reference) {
+        return path.resolve(reference.getFileName() + SmallFiles.TEMPORARY_SUFFIX);
+    }
+
+    /** Deletes the offer and the files that only it names. The task may be open, since it uses none of them. */
+    void deleteOffer() {
+        try {
+            if (!fileSystem.listDirectory(path).contains(OFFER_FILE_NAME)) {
+                return;
+            }
+            List<FileReference> files = new ArrayList<>(listOfferedFiles());
+            files.removeAll(listNamedFiles());
+            if (!files.isEmpty()) {
+                // An earlier manifest that names them must not return.
+                fileSystem.syncDirectory(path);
+                files.forEach(this::deleteFile);
+            }
+            fileSystem.delete(path.resolve(OFFER_FILE_NAME));
+        } catch (IOException e) {
+            throw describeFailure("delete " + OFFER_FILE_NAME, e);
+        }
+    }
+
+    private List<FileReference> listNamedFiles() {
+        Manifest manifest = readManifest();
+        return manifest == null ? List.of() : manifest.listFiles();
+    }
+
+    /** An offer is no evidence, so a damaged one counts as absent. */
+    private List<FileReference> listOfferedFiles() throws IOException {
+        try {
+            byte[] bytes = SmallFiles.readFile(fileSystem, path.resolve(OFFER_FILE_NAME));
+            return bytes == null ? List.of() : Manifest.decode(bytes).listFiles();
+        } catch (CorruptionException | UnsupportedFormatException e) {
+            return List.of();
+        }
     }
 
     /** Publishes a manifest, all of whose files have synced content. */
@@ -117,6 +189,7 @@ final class TaskDirectory {
             throw describeFailure("revoke the manifest", e);
         }
         deleteFilesExcept(List.of(), true);
+        deleteOffer();
     }
 
     /** Deletes what an earlier process left behind, given the files of the manifest that is visible now. */
@@ -126,7 +199,7 @@ final class TaskDirectory {
 
     private void deleteFilesExcept(List<FileReference> namedFiles, boolean isManifestRevoked) {
         Set<String> keptNames =
-                namedFiles.stream().map(FileReference::getFileName).collect(Collectors.toSet());
+                namedFiles.stream().map(FileReference::getFileName).collect(Collectors.toCollection(HashSet::new));
         try {
             List<String> names = fileSystem.listDirectory(path);
             // The last rename or deletion of the manifest may be visible but not yet durable.
@@ -136,6 +209,9 @@ final class TaskDirectory {
                                     .listDirectory(parent)
                                     .contains(path.getFileName().toString()))) {
                 fileSystem.syncDirectory(path);
+            }
+            if (names.contains(OFFER_FILE_NAME)) {
+                listOfferedFiles().forEach(file -> keptNames.add(file.getFileName()));
             }
             for (String name : names) {
                 if ((name.endsWith(FileReference.SUFFIX) || name.endsWith(SmallFiles.TEMPORARY_SUFFIX))

@@ -40,7 +40,7 @@ public final class TaskInspector {
 
     /** Returns the partitions that have a manifest, in ascending order. */
     public List<Integer> listPartitions() {
-        return TaskDirectory.listPartitions(fileSystem, applicationDirectory);
+        return TaskDirectory.listPartitions(fileSystem, applicationDirectory, Manifest.FILE_NAME);
     }
 
     /** Checks the manifest and the length and footer of each file, and accepts any cluster ID and topic ID. */
@@ -103,16 +103,20 @@ public final class TaskInspector {
         Evidence evidence = EvidenceCheck.checkDirectory(
                 directory,
                 expectedIdentity,
-                manifest -> content.set(verifyFiles(fileSystem, manifest, directory::openFile, onAudit)));
+                manifest -> content.set(verifyFiles(fileSystem, manifest, directory::openFile, state -> {
+                    if (onAudit != null) {
+                        auditState(state, onAudit);
+                    }
+                })));
         return new TaskReport(partition, evidence, content.get());
     }
 
-    /** Throws {@link CorruptionException} unless the files match {@code manifest}; with {@code onAudit}, entry by entry. */
+    /** Throws {@link CorruptionException} unless the files match {@code manifest} and pass {@code contentCheck}. */
     static TaskReport.Content verifyFiles(
             FileSystem fileSystem,
             Manifest manifest,
             Function<FileReference, BlockFile> fileOpener,
-            @Nullable Consumer<DigestMigration> onAudit) {
+            Consumer<TaskState> contentCheck) {
         List<BlockFile> files = new ArrayList<>();
         try (TaskState state = new TaskState(TableFactories.createForTool(fileSystem))) {
             state.loadManifest(manifest, reference -> {
@@ -121,18 +125,27 @@ public final class TaskInspector {
                 return file;
             });
             state.verifyDigest();
-            if (onAudit != null) {
-                files.forEach(file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
-                if (manifest.range().isComplete()) {
-                    state.getStores().forEach(store -> store.table().verifyContent());
-                    Optional.ofNullable(TaskMigration.startMigration(state, WindowedSetTable::startAudit))
-                            .ifPresent(onAudit);
-                }
-            }
+            contentCheck.accept(state);
             return state.describeContent(manifest.identity());
         } finally {
             files.forEach(BlockFile::close);
         }
+    }
+
+    private static void auditState(TaskState state, Consumer<DigestMigration> onAudit) {
+        state.getStores().stream()
+                .flatMap(store -> store.table().getFiles().stream())
+                .forEach(file -> file.verifyBlocks(0, file.getReference().getBlockCount()));
+        if (state.isComplete()) {
+            verifyEntries(state);
+            Optional.ofNullable(TaskMigration.startMigration(state, WindowedSetTable::startAudit))
+                    .ifPresent(onAudit);
+        }
+    }
+
+    /** Recomputes the digests of a complete state from its entries, and checks that a lookup reaches each entry. */
+    static void verifyEntries(TaskState state) {
+        state.getStores().forEach(store -> store.table().verifyContent());
     }
 
     static TaskReport.StoreContent describeStore(TaskState.Store store) {

@@ -276,8 +276,7 @@ public final class KeyValueTable implements Table {
 
     @Override
     public void verifyContent() {
-        verifyEntries(RunList.mergeRuns(committed.runs.copyRuns()), flushedState);
-        committed.runs.copyRuns().forEach(RunReader::verifyLookups);
+        verifyEntries(AuditingCursor.mergeRuns(committed.runs.copyRuns()), flushedState);
     }
 
     @Override

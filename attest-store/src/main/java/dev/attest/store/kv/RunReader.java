@@ -1,6 +1,5 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.Bytes;
@@ -39,19 +38,6 @@ final class RunReader extends EntryCursor {
     RunReader(Run run, DoubleSupplier cacheBytes, @Nullable MemoryAccount memory) {
         this.run = run;
         cache = new PageCache(run, cacheBytes, memory);
-    }
-
-    /** Throws {@link CorruptionException} unless the filters and indexes of {@code run} lead to each of its entries. */
-    static void verifyLookups(Run run) {
-        RunReader entry = new RunReader(run, () -> 0, null).seek(Bytes.EMPTY);
-        RunReader lookup = new RunReader(run, () -> 0, null);
-        while (entry.advance()) {
-            if (!lookup.findEntry(entry.copyKey(), entry.hashKey())
-                    || !Arrays.equals(lookup.copyValue(), entry.copyValue())) {
-                throw new CorruptionException("an entry in page %d of %s contradicts the index or filter"
-                        .formatted(entry.pageIndex, run.getFile().getReference().getFileName()));
-            }
-        }
     }
 
     Run getRun() {
@@ -115,6 +101,21 @@ final class RunReader extends EntryCursor {
         int keyStart = chunk.skip(keyLength);
         chunk.skip(Math.max(0, valueTag - 1));
         return setEntry(chunk.getArray(), keyStart, keyLength, valueTag - 1);
+    }
+
+    /** Returns whether the filter of the current page admits the current entry. */
+    boolean isEntryInFilter() {
+        return Objects.requireNonNull(page).mayContain(hashKey());
+    }
+
+    /** Returns whether the indexes lead from {@code key} to the current chunk. */
+    boolean isIndexedHere(byte[] key) {
+        return run.getTopIndex().findPart(key) == pageIndex
+                && Objects.requireNonNull(page).chunks().findPart(key) == chunkIndex;
+    }
+
+    boolean isAtChunkEnd() {
+        return chunk.getRemaining() == 0;
     }
 
     private Run.Page selectPage(int index) {

@@ -2,66 +2,108 @@ package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that a run holds the entries that its digest names, and that a lookup can reach each of them. */
+/**
+ * Checks that a run holds the entries that its digests name, and that a lookup can reach each of them. Filter blocks
+ * ascend with the entries' hashes, so one pass with one block of each filter in memory suffices.
+ */
 final class RunAudit {
-    private RunAudit() {}
+    private final Run run;
+    private final RunLayout layout;
+    private final RunCursor entry;
+    private final @Nullable BucketDigests digests;
+    private final @Nullable CombinedFilter combined;
+    private final int columnMask;
+    private final CachedBlock filterBlock = new CachedBlock();
+    private final CachedBlock combinedBlock = new CachedBlock();
+
+    private RunAudit(Run run, PairHasher hasher, @Nullable CombinedFilter combined) {
+        this.run = run;
+        layout = run.getLayout();
+        entry = new RunCursor(run, hasher);
+        BucketDigests stated = run.getDigests();
+        digests = stated == null ? null : new BucketDigests(stated.getLayout());
+        columnMask = combined == null ? 0 : combined.getColumnMask(run);
+        this.combined = columnMask == 0 ? null : combined;
+    }
 
     static void verifyRun(Run run, PairHasher hasher, @Nullable CombinedFilter combined) {
-        BloomFilter filter = BloomFilter.readFrom(
-                run.getFile(), run.getLayout(), BloomFilter.WORDS_PER_LINE, run.getMemory(), () -> {});
-        try {
-            verifyEntries(run, hasher, includeCombinedFilter(filter, run, combined));
-            filter.getWords().requireValid();
-        } finally {
-            filter.release();
-        }
+        new RunAudit(run, hasher, combined).verifyEntries();
     }
 
-    private static LongPredicate includeCombinedFilter(BloomFilter filter, Run run, @Nullable CombinedFilter combined) {
-        if (combined == null || combined.getColumnMask(run) == 0) {
-            return filter::mayContain;
-        }
-        int columnMask = combined.getColumnMask(run);
-        byte[] block = new byte[BlockFile.BLOCK_BYTES];
-        int[] blockIndex = {-1};
-        return hash -> {
-            if (blockIndex[0] != combined.getBlockIndex(hash)) {
-                blockIndex[0] = combined.getBlockIndex(hash);
-                combined.getFile().readBlock(blockIndex[0], block);
-            }
-            return filter.mayContain(hash) && combined.testColumns(hash, block, columnMask) != 0;
-        };
-    }
-
-    private static void verifyEntries(Run run, PairHasher hasher, LongPredicate filters) {
-        RunLayout layout = run.getLayout();
+    private void verifyEntries() {
         String name = run.getFile().getReference().getFileName();
         RunIndex index = run.loadIndex();
-        RunCursor entry = new RunCursor(run, hasher);
         KeyDictionary keys = entry.keys;
         for (int code = 0; code < keys.getKeyCount(); code += RunLayout.KEYS_PER_GROUP) {
             if (!index.isDictionaryKey(code, keys.copyKey(code))) {
                 throw new CorruptionException("key " + code + " of " + name + " contradicts the index");
             }
         }
-        BucketDigests stated = run.getDigests();
-        if (stated != null) {
-            BucketLayout buckets = stated.getLayout();
-            run.scanDigests(buckets, hasher, () -> {})
-                    .combineBuckets(buckets)
-                    .verifyEquals(stated.combineBuckets(buckets), name);
-        }
-        for (int previousBlock = -1; entry.advance(); previousBlock = entry.getBlockIndex()) {
-            int block = entry.getBlockIndex();
-            if ((block != previousBlock && index.getFirstPrefix(block) != PairHasher.getPrefix(entry.hash))
-                    || !filters.test(entry.hash)
-                    || entry.stamp > layout.maxStamp()) {
-                throw new CorruptionException(
-                        "an entry in block %d of %s contradicts the index, filter or maxStamp".formatted(block, name));
+        boolean hasEntry = entry.advance();
+        while (hasEntry) {
+            if (index.getFirstPrefix(entry.getBlockIndex()) != PairHasher.getPrefix(entry.hash)) {
+                throw describeContradiction();
             }
+            hasEntry = verifyBlock();
+        }
+        BucketDigests stated = run.getDigests();
+        if (stated != null && digests != null) {
+            BucketLayout buckets = stated.getLayout();
+            digests.combineBuckets(buckets).verifyEquals(stated.combineBuckets(buckets), name);
+        }
+    }
+
+    /** Checks the entries of the current data block, and returns whether another block follows. */
+    private boolean verifyBlock() {
+        int blockIndex = entry.getBlockIndex();
+        while (entry.getBlockIndex() == blockIndex) {
+            if (!passesFilters(entry.hash) || entry.stamp > layout.maxStamp()) {
+                throw describeContradiction();
+            }
+            if (digests != null) {
+                digests.addEntry(entry.hash, entry.stamp);
+            }
+            if (!entry.advance()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean passesFilters(long hash) {
+        int line = BloomFilter.getLine(hash, layout.filterLineCount());
+        byte[] lines = filterBlock.readBlock(
+                run.getFile(), (long) layout.dataBlockCount() + line / BloomFilter.LINES_PER_BLOCK);
+        int offset = line % BloomFilter.LINES_PER_BLOCK * BloomFilter.LINE_BYTES;
+        if (!BloomFilter.testLine(lines, offset, BloomFilter.WORDS_PER_LINE, hash)) {
+            return false;
+        }
+        return combined == null
+                || combined.testColumns(
+                                hash,
+                                combinedBlock.readBlock(combined.getFile(), combined.getBlockIndex(hash)),
+                                columnMask)
+                        != 0;
+    }
+
+    private CorruptionException describeContradiction() {
+        return new CorruptionException("an entry in block %d of %s contradicts the index, filter or maxStamp"
+                .formatted(entry.getBlockIndex(), run.getFile().getReference().getFileName()));
+    }
+
+    /** The last block that was read from one file. */
+    private static final class CachedBlock {
+        private final byte[] content = new byte[BlockFile.BLOCK_BYTES];
+        private long index = -1;
+
+        byte[] readBlock(BlockFile file, long blockIndex) {
+            if (blockIndex != index) {
+                file.readBlock(blockIndex, content);
+                index = blockIndex;
+            }
+            return content;
         }
     }
 }

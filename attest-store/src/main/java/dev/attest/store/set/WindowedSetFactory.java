@@ -32,6 +32,11 @@ public final class WindowedSetFactory implements Table.Factory {
         return new TableSummary(inserted.count(), inserted.digest());
     }
 
+    /** Returns whether the state digest covers the live entries of the set with this section of a manifest. */
+    public static boolean hasLoggedDigests(ByteReader section, FormatVersion version) {
+        return SetState.readFrom(section, 0, version).hasDigests();
+    }
+
     /** Reads only what {@code section} shares with the later sections of {@code commit}. */
     public static void readSharedKeys(ByteReader section, TableCommit commit) {
         SectionCodec.readKeyHeader(section, SetState.readFrom(section, 0, commit.version()), commit.keys());

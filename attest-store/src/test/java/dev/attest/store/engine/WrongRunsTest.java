@@ -3,12 +3,14 @@ package dev.attest.store.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
+import dev.attest.store.FileChunk;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectories;
@@ -20,10 +22,12 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.FileReference;
 import dev.attest.store.io.LocalFileSystem;
 import dev.attest.store.set.WindowedSetFactory;
 import dev.attest.store.table.TableSummary;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -107,6 +111,7 @@ class WrongRunsTest {
 
         replaceStore(storeIndex, readStore(storeIndex).selectRuns(indexes, indexes));
 
+        assertThat(tryTransfer()).isEqualTo(expected == Evidence.Kind.INTACT);
         assertEvidence(expected);
     }
 
@@ -117,6 +122,7 @@ class WrongRunsTest {
 
         replaceStore(storeIndex, readStore(storeIndex).selectRuns(List.of(1, 0, 2), List.of(0, 1, 2)));
 
+        assertThat(tryTransfer()).isFalse();
         assertEvidence(Evidence.Kind.DAMAGED);
     }
 
@@ -129,6 +135,7 @@ class WrongRunsTest {
         writeManifest(new Manifest(
                 IDENTITY, manifest.range(), List.of(manifest.tables().get(storeIndex))));
 
+        assertThat(tryTransfer()).isFalse();
         assertEvidence(Evidence.Kind.DAMAGED);
     }
 
@@ -177,6 +184,32 @@ class WrongRunsTest {
         replaceStore(0, readStore(0).selectRuns(List.of(0, 2), List.of(0, 2)));
         assertThatThrownBy(this::runAudit)
                 .hasMessageContaining("compared with the changelog, windowed set seen has 2 entries");
+    }
+
+    @Test
+    void copyOfVersion1ThatLacksARunIsNotTransferred() throws IOException {
+        writeRuns(FormatVersion.V1);
+        replaceStore(0, readStore(0).selectRuns(List.of(0, 2), List.of(0, 2)));
+
+        assertThat(tryTransfer()).isFalse();
+    }
+
+    /** Offers the manifest to an empty directory, and returns whether that has published it. */
+    private boolean tryTransfer() throws IOException {
+        try (StateDirectory target = openDirectory(path.resolve("target"))) {
+            try (CheckpointReceiver receiver =
+                    target.receiveCheckpoint(IDENTITY, readManifest().encode(), () -> {})) {
+                for (FileChunk chunk : receiver.listMissingChunks()) {
+                    Path file = path.resolve("0").resolve(FileReference.formatFileName(chunk.fileId()));
+                    receiver.writeChunks(List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
+                }
+                receiver.verifyAndPublish(log.get(log.size() - 1).record());
+                return receiver.pollIdle();
+            } catch (CorruptionException e) {
+                assertThat(target.listPartitions()).isEmpty();
+                return false;
+            }
+        }
     }
 
     private boolean runAudit() {
@@ -362,7 +395,11 @@ class WrongRunsTest {
     }
 
     private StateDirectory openDirectory() {
+        return openDirectory(path);
+    }
+
+    private StateDirectory openDirectory(Path directory) {
         return StateDirectories.open(
-                new LocalFileSystem(), path, StoreOptions.forMemoryBudget(64 << 20), Runnable::run, random);
+                new LocalFileSystem(), directory, StoreOptions.forMemoryBudget(64 << 20), Runnable::run, random);
     }
 }

@@ -18,6 +18,10 @@ public record LagFile(Path stateDirectory) {
         }
     }
 
+    public void deleteFile() {
+        var unused = getPath(".lag").toFile().delete();
+    }
+
     void writeLag(KafkaStreams streams) throws IOException {
         Path temporary = Files.writeString(getPath(".lag.tmp"), Long.toString(measureLag(streams)));
         Files.move(temporary, getPath(".lag"), StandardCopyOption.ATOMIC_MOVE);
