@@ -4,6 +4,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -59,23 +60,37 @@ public final class MemoryRegion {
     /** Returns the bytes from position {@code 8 * index}. */
     public long getLong(int index) {
         int page = pages[index >>> (PAGE_BITS - 3)];
-        return PageAllocator.getSlab(page)
-                .getLong(PageAllocator.getSlabOffset(page) + ((index << 3) & (PAGE_BYTES - 1)));
+        return PageAllocator.getSlabWords(page).get(getSlabWordIndex(page, index));
     }
 
     /**
-     * Stores {@link #getLong} of the first {@code count} {@code indexes} in {@code target}. The page table has a loop of
-     * its own, because the processor overlaps more cache misses in a shorter loop.
+     * Stores {@link #getLong} of the first {@code count} {@code indexes} in {@code target}. The loads have a loop of their
+     * own, because the fewer instructions it has, the more cache misses the processor overlaps.
      */
     public void gatherLongs(int[] indexes, int count, long[] target) {
+        int firstPage = pages[0];
+        int differingBits = 0;
         for (int position = 0; position < count; position++) {
-            int index = indexes[position];
-            target[position] =
-                    PageAllocator.getAddress(pages[index >>> (PAGE_BITS - 3)]) + ((index << 3) & (PAGE_BYTES - 1));
+            int page = pages[indexes[position] >>> (PAGE_BITS - 3)];
+            differingBits |= page ^ firstPage;
+            target[position] = (long) page << Integer.SIZE | getSlabWordIndex(page, indexes[position]);
         }
-        for (int position = 0; position < count; position++) {
-            target[position] = PageAllocator.getLong(target[position]);
+        if (PageAllocator.getSlabIndex(differingBits) == 0) {
+            LongBuffer words = PageAllocator.getSlabWords(firstPage);
+            for (int position = 0; position < count; position++) {
+                target[position] = words.get((int) target[position]);
+            }
+        } else {
+            for (int position = 0; position < count; position++) {
+                long address = target[position];
+                target[position] = PageAllocator.getSlabWords((int) (address >>> Integer.SIZE))
+                        .get((int) address);
+            }
         }
+    }
+
+    private static int getSlabWordIndex(int page, int index) {
+        return (PageAllocator.getSlabOffset(page) >>> 3) + (index & ((PAGE_BYTES >>> 3) - 1));
     }
 
     /** Returns the bytes from position {@code 4 * index}. */

@@ -2,7 +2,9 @@ package dev.attest.store.memory;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,22 +17,29 @@ final class PageAllocator {
     static final int MAX_PAGE_BITS = 14;
 
     private static final Logger LOG = LoggerFactory.getLogger(PageAllocator.class);
-    private static final int SLAB_BITS = 22;
+
+    /** A slab takes memory only as it is used. Few slabs make {@link MemoryRegion#gatherLongs} faster. */
+    private static final int SLAB_BITS = 30;
+
     private static final int SLAB_BYTES = 1 << SLAB_BITS;
 
-    /** A small state starts faster without the native library. */
-    private static final int DIRECT_SLAB_COUNT = 4;
+    /** A small state starts faster in a direct buffer. That lacks huge pages, so it is not reused beside native slabs. */
+    private static final int FIRST_SLAB_BYTES = 4 << 20;
 
-    private static final int NATIVE_ALLOCATION_BYTES = 16 * SLAB_BYTES;
+    /** The slabs of a process that lacks the native library, or may not reserve {@link #SLAB_BYTES}. */
+    private static final int MAX_FALLBACK_SLAB_BYTES = 64 << 20;
+
     private static final int NO_PAGE = -1;
     private static final ByteBuffer[] SLABS = new ByteBuffer[1 << (Integer.SIZE - 1 + MIN_PAGE_BITS - SLAB_BITS)];
+    private static final LongBuffer[] SLAB_WORDS = new LongBuffer[SLABS.length];
+    private static final AtomicLong RESIDENT_BYTES = new AtomicLong();
 
     /** The first free page of each size. A free page starts with the number of the next. */
     private static final int[] FREE_PAGES = new int[MAX_PAGE_BITS + 1];
 
-    private static ByteBuffer spareSlabs = ByteBuffer.allocate(0);
+    private static int slabCount;
+    private static int lastSlabUsedBytes;
     private static volatile boolean hasNativeMemory = true;
-    private static volatile long residentBytes;
     private static long usedBytes;
 
     static {
@@ -56,25 +65,28 @@ final class PageAllocator {
     }
 
     static synchronized void freePage(int page, int sizeBits) {
-        getSlab(page).putInt(getSlabOffset(page), FREE_PAGES[sizeBits]);
-        FREE_PAGES[sizeBits] = page;
+        if (getSlabIndex(page) > 0 || slabCount == 1 || !hasNativeMemory) {
+            getSlab(page).putInt(getSlabOffset(page), FREE_PAGES[sizeBits]);
+            FREE_PAGES[sizeBits] = page;
+        }
         usedBytes -= 1L << sizeBits;
     }
 
     static ByteBuffer getSlab(int page) {
-        return SLABS[page >>> (SLAB_BITS - MIN_PAGE_BITS)];
+        return SLABS[getSlabIndex(page)];
     }
 
     static int getSlabOffset(int page) {
         return (page << MIN_PAGE_BITS) & (SLAB_BYTES - 1);
     }
 
-    static long getAddress(int page) {
-        return (long) page << MIN_PAGE_BITS;
+    static int getSlabIndex(int page) {
+        return page >>> (SLAB_BITS - MIN_PAGE_BITS);
     }
 
-    static long getLong(long address) {
-        return SLABS[(int) (address >>> SLAB_BITS)].getLong((int) address & (SLAB_BYTES - 1));
+    /** Returns {@link #getSlab} as a view whose loads take half as many instructions. */
+    static LongBuffer getSlabWords(int page) {
+        return SLAB_WORDS[getSlabIndex(page)];
     }
 
     static synchronized long getUsedBytes() {
@@ -83,30 +95,37 @@ final class PageAllocator {
 
     /** Returns the size of the used and the free pages. */
     static long getResidentBytes() {
-        return residentBytes;
+        return RESIDENT_BYTES.get();
     }
 
     /** Returns what a budget may count on. Direct buffers are limited to the size of the heap by default. */
     static long getCapacityBytes() {
         return hasNativeMemory
                 ? (long) SLABS.length * SLAB_BYTES / 4 * 3
-                : Runtime.getRuntime().maxMemory() / 2;
+                : Math.min(Runtime.getRuntime().maxMemory() / 2, (long) SLABS.length * MAX_FALLBACK_SLAB_BYTES / 4 * 3);
     }
 
     private static int appendPage() {
-        long address = residentBytes;
-        if (address % SLAB_BYTES == 0) {
-            int slabIndex = (int) (address >>> SLAB_BITS);
-            SLABS[slabIndex] = allocateSlab(slabIndex).order(ByteOrder.LITTLE_ENDIAN);
+        if (slabCount == 0 || lastSlabUsedBytes + (1 << MAX_PAGE_BITS) > SLABS[slabCount - 1].capacity()) {
+            SLABS[slabCount] = allocateSlab().order(ByteOrder.LITTLE_ENDIAN);
+            SLAB_WORDS[slabCount] = SLABS[slabCount].asLongBuffer();
+            slabCount++;
+            lastSlabUsedBytes = 0;
         }
-        residentBytes = address + (1 << MAX_PAGE_BITS);
-        return (int) (address >>> MIN_PAGE_BITS);
+        int page = (slabCount - 1) << (SLAB_BITS - MIN_PAGE_BITS) | lastSlabUsedBytes >>> MIN_PAGE_BITS;
+        lastSlabUsedBytes += 1 << MAX_PAGE_BITS;
+        RESIDENT_BYTES.addAndGet(1 << MAX_PAGE_BITS);
+        return page;
     }
 
-    private static ByteBuffer allocateSlab(int slabIndex) {
-        if (slabIndex >= DIRECT_SLAB_COUNT && hasNativeMemory && !spareSlabs.hasRemaining()) {
+    private static ByteBuffer allocateSlab() {
+        if (slabCount > 0 && hasNativeMemory) {
             try {
-                spareSlabs = NativeMemory.allocateBuffer(NATIVE_ALLOCATION_BYTES);
+                ByteBuffer slab = allocateNativeSlab();
+                if (slabCount == 1) {
+                    Arrays.fill(FREE_PAGES, NO_PAGE);
+                }
+                return slab;
             } catch (LinkageError e) {
                 hasNativeMemory = false;
                 LOG.warn(
@@ -115,11 +134,15 @@ final class PageAllocator {
                         e.toString());
             }
         }
-        if (!spareSlabs.hasRemaining()) {
-            return ByteBuffer.allocateDirect(SLAB_BYTES);
+        int byteCount = (int) Math.min(MAX_FALLBACK_SLAB_BYTES, Math.max(FIRST_SLAB_BYTES, getResidentBytes() / 4));
+        return ByteBuffer.allocateDirect(byteCount + (1 << MIN_PAGE_BITS)).alignedSlice(1 << MIN_PAGE_BITS);
+    }
+
+    private static ByteBuffer allocateNativeSlab() {
+        try {
+            return NativeMemory.allocateBuffer(SLAB_BYTES);
+        } catch (OutOfMemoryError e) {
+            return NativeMemory.allocateBuffer(MAX_FALLBACK_SLAB_BYTES);
         }
-        ByteBuffer slab = spareSlabs.slice(spareSlabs.position(), SLAB_BYTES);
-        spareSlabs.position(spareSlabs.position() + SLAB_BYTES);
-        return slab;
     }
 }

@@ -35,6 +35,23 @@ class MemoryRegionTest {
         }
     }
 
+    /** In a new process, the large region spans the first slab and the second. */
+    @Test
+    void gathersTheWordsOfSmallAndLargeRegions() {
+        for (int byteCount : new int[] {8, 100_000, 10 << 20}) {
+            FilledRegion filled = fillRegion(byteCount);
+            int[] indexes = random.ints(256, 0, byteCount / 8).toArray();
+            long[] words = new long[indexes.length];
+
+            filled.region().gatherLongs(indexes, indexes.length, words);
+
+            for (int position = 0; position < indexes.length; position++) {
+                assertThat(words[position]).isEqualTo(filled.expected().getLong(8 * indexes[position]));
+            }
+            filled.region().release();
+        }
+    }
+
     @Test
     void anAppendAfterTheReleaseChangesNoOtherRegion() {
         MemoryRegion released = new MemoryRegion(1024, region -> {});
