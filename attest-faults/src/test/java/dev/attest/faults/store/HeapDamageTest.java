@@ -33,6 +33,7 @@ class HeapDamageTest {
     /** When the bit flips, and what the owner then does with the entry. */
     enum Scenario {
         UNCOMMITTED,
+        OVERWRITTEN_IN_PLACE,
         SWEPT,
         READ,
         OVERWRITTEN,
@@ -52,7 +53,7 @@ class HeapDamageTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"UNCOMMITTED", "OVERWRITTEN"})
+    @EnumSource(names = {"UNCOMMITTED", "OVERWRITTEN_IN_PLACE", "OVERWRITTEN"})
     void otherCopiesSurviveADamagedEntryHeader(Scenario scenario) {
         for (int distance = 1; distance <= 16; distance++) {
             new HeapDamageTest().runScenario(scenario, "key-003", -distance);
@@ -73,16 +74,18 @@ class HeapDamageTest {
             }
             buffer.getWindowedSet(ModelState.SET_NAME)
                     .add(ModelState.encode("set-key"), ModelState.encode("set-member"), 0);
-            if (scenario != Scenario.UNCOMMITTED) {
+            byte[] key = ModelState.encode("key-003");
+            if (scenario == Scenario.OVERWRITTEN_IN_PLACE) {
+                assertThat(totals.get(key)).isNotNull();
+            } else if (scenario != Scenario.UNCOMMITTED) {
                 commit(owner, buffer);
                 expected = "value-003";
             }
             assertThat(flipBit(owner.store, text, distance, Collections.newSetFromMap(new IdentityHashMap<>())))
                     .isTrue();
-            byte[] key = ModelState.encode("key-003");
             switch (scenario) {
                 case READ -> assertThat(ModelState.decode(totals.get(key))).isEqualTo(expected);
-                case OVERWRITTEN -> totals.put(key, ModelState.encode("value-003"));
+                case OVERWRITTEN, OVERWRITTEN_IN_PLACE -> totals.put(key, ModelState.encode("value-003"));
                 case DELETED -> totals.delete(key);
                 default -> {}
             }

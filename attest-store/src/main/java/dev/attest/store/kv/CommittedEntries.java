@@ -96,7 +96,7 @@ final class CommittedEntries implements KeyValueReader {
                 address = log.appendVersion(array, keyStart, keyLength, valueLength, 0, previous);
                 index.replaceVersion(keyHash, previous, address);
             }
-            log.setValue(address, array, valueStart);
+            log.setValue(address, keyHash, array, valueStart);
         }
         committedEnd = log.getTail();
     }

@@ -136,7 +136,7 @@ final class KeyOrder {
                 log.verifyVersion(leaf.getAddress(position + offset));
                 keyHashes[offset] = log.hashKey(leaf.getAddress(position + offset));
             }
-            index.loadVersions(keyHashes, 0, keyHashes.length, new int[keyHashes.length]);
+            index.loadVersions(keyHashes, 0, keyHashes.length, keyHashes, new int[keyHashes.length]);
             loadedPosition = position + keyHashes.length;
         }
     }

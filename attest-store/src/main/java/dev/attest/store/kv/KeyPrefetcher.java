@@ -22,6 +22,7 @@ final class KeyPrefetcher {
     private final VersionIndex index;
     private final List<byte[]> keys = new ArrayList<>();
     private final int[] missingPositions = new int[CHUNK_SIZE];
+    private final long[] addresses = new long[CHUNK_SIZE];
     private long[] keyHashes = {};
     private int lookupCount;
     private int loadedCount;
@@ -49,7 +50,19 @@ final class KeyPrefetcher {
      * @return announced keys that are not in memory and are worth reading together; usually none
      */
     List<byte[]> prepareLookup() {
-        return lookupCount < keys.size() && lookupCount++ == loadedCount ? loadChunks() : List.of();
+        return lookupCount < keys.size() && lookupCount == loadedCount ? loadChunks() : List.of();
+    }
+
+    /** Follows each {@link #prepareLookup}, and returns the hash that {@code key} had when it was announced, or has now. */
+    long hashLookupKey(byte[] key) {
+        if (lookupCount >= keys.size()) {
+            return Entries.hashKey(key);
+        }
+        long keyHash = keys.get(lookupCount) == key ? keyHashes[lookupCount] : Entries.hashKey(key);
+        if (++lookupCount == keys.size()) {
+            keys.clear();
+        }
+        return keyHash;
     }
 
     private List<byte[]> loadChunks() {
@@ -58,14 +71,11 @@ final class KeyPrefetcher {
         do {
             int start = loadedCount;
             loadedCount = Math.min(keys.size(), start + CHUNK_SIZE);
-            missingCount = index.loadVersions(keyHashes, start, loadedCount, missingPositions);
+            missingCount = index.loadVersions(keyHashes, start, loadedCount, addresses, missingPositions);
             for (int missing = 0; missing < missingCount; missing++) {
                 missingKeys.add(keys.get(missingPositions[missing]));
             }
         } while (missingCount >= DISK_BOUND_MISSING_COUNT);
-        if (loadedCount == keys.size()) {
-            keys.clear();
-        }
         return missingKeys.size() >= MIN_BATCH_SIZE ? missingKeys : List.of();
     }
 }

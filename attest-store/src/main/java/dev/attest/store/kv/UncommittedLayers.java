@@ -58,7 +58,9 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     @Override
     public void put(byte[] key, byte[] value) {
-        writeValue(key, value, value.length);
+        if (lastAddress < sealedEnd || !log.tryReplaceValue(lastAddress, key, value)) {
+            writeValue(key, value, value.length);
+        }
     }
 
     @Override
@@ -143,10 +145,8 @@ final class UncommittedLayers implements KeyValueBuffer {
     }
 
     private void writeValue(byte[] key, byte[] value, int valueLength) {
-        if (lastAddress < log.getHead() || !log.hasKey(lastAddress, key, 0, key.length)) {
+        if (lastAddress < log.getHead() || !log.hasVerifiedKey(lastAddress, key, 0, key.length, lastKeyHash)) {
             loadVersion(key);
-        } else {
-            log.verifyVersion(lastAddress);
         }
         long address = lastAddress;
         int oldLength = log.getValueLength(address);
@@ -167,7 +167,7 @@ final class UncommittedLayers implements KeyValueBuffer {
         if (isFirstChange) {
             openState.addVersion(log, address, lastKeyHash, -1);
         }
-        log.setValue(lastAddress, value, 0);
+        log.setValue(lastAddress, lastKeyHash, value, 0);
         if (oldLength < 0 && isInEmptyRange(key)) {
             emptyTo = key;
         }
@@ -180,8 +180,13 @@ final class UncommittedLayers implements KeyValueBuffer {
         if (!missingKeys.isEmpty()) {
             loadBatch(missingKeys);
         }
-        long keyHash = Entries.hashKey(key);
+        long keyHash = prefetcher.hashLookupKey(key);
         long address = committed.index.findVersion(key, 0, key.length, keyHash);
+        if (address == VersionLog.NONE) {
+            // The announced hash is wrong if the caller has reused the array for another key.
+            keyHash = Entries.hashKey(key);
+            address = committed.index.findVersion(key, 0, key.length, keyHash);
+        }
         if (address == VersionLog.NONE) {
             address = cacheValue(key, keyHash, committed.runs.findValue(key, keyHash));
         }
@@ -208,7 +213,7 @@ final class UncommittedLayers implements KeyValueBuffer {
                 value == null ? -1 : value.length,
                 VersionLog.CLEAN | (value == null ? VersionLog.NEW : 0),
                 VersionLog.NONE);
-        log.setValue(address, value == null ? Bytes.EMPTY : value, 0);
+        log.setValue(address, keyHash, value == null ? Bytes.EMPTY : value, 0);
         committed.index.replaceVersion(keyHash, VersionLog.NONE, address);
         return address;
     }

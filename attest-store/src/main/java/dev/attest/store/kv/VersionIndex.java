@@ -32,30 +32,29 @@ final class VersionIndex {
         long tag = computeTag(keyHash);
         for (int index = computeFirstIndex(tag); slots[index] != 0; index = computeNextIndex(index)) {
             long address = base + (slots[index] ^ tag);
-            if ((slots[index] & ~ADDRESS_MASK) == tag && address >= log.getHead()) {
-                // A damaged key must not look like another key, or the lookup would find an older version in the runs.
-                log.verifyVersion(address);
-                if (log.hasKey(address, array, start, length)) {
-                    return address;
-                }
+            if ((slots[index] & ~ADDRESS_MASK) == tag
+                    && address >= log.getHead()
+                    && log.hasVerifiedKey(address, array, start, length, keyHash)) {
+                return address;
             }
         }
         return VersionLog.NONE;
     }
 
     /**
-     * Loads the slots and the versions of some keys into the CPU cache, and overwrites their hashes. No load or branch of
-     * the first and the last loop depends on a loaded value, so their cache misses overlap.
+     * Loads the slots and the versions of some keys into the CPU cache. No load or branch of the first
+     * and the last loop depends on a loaded value, so their cache misses overlap.
      *
+     * @param addresses is overwritten, and can be {@code keyHashes}
      * @param missingPositions receives the positions in {@code keyHashes} of nearly all keys that are not in memory
      * @return the number of those positions
      */
-    int loadVersions(long[] keyHashes, int from, int to, int[] missingPositions) {
+    int loadVersions(long[] keyHashes, int from, int to, long[] addresses, int[] missingPositions) {
         long sum = 0;
         for (int position = from; position < to; position++) {
             sum += slots[computeFirstIndex(computeTag(keyHashes[position]))];
         }
-        int foundEnd = from;
+        int foundCount = 0;
         for (int position = from; position < to; position++) {
             long tag = computeTag(keyHashes[position]);
             int index = computeFirstIndex(tag);
@@ -63,16 +62,16 @@ final class VersionIndex {
                 index = computeNextIndex(index);
             }
             if (isLive(slots[index])) {
-                keyHashes[foundEnd++] = base + (slots[index] & ADDRESS_MASK);
+                addresses[foundCount++] = base + (slots[index] & ADDRESS_MASK);
             } else {
-                missingPositions[position - foundEnd] = position;
+                missingPositions[position - from - foundCount] = position;
             }
         }
-        for (int position = from; position < foundEnd; position++) {
-            sum += log.loadVersionStart(keyHashes[position]);
+        for (int position = 0; position < foundCount; position++) {
+            sum += log.loadVersionStart(addresses[position]);
         }
         loadedSum = sum;
-        return to - foundEnd;
+        return to - from - foundCount;
     }
 
     /** Changes the result of {@link #findVersion} from {@code current} to {@code next}; either can be none. */

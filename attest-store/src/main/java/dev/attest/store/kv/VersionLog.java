@@ -34,7 +34,9 @@ final class VersionLog {
     private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
     private static final int PADDING = -1;
     private static final int HEADER_BYTES = 16;
-    private static final int HASHED_OFFSET = 8;
+    private static final int LENGTH_MULTIPLIER = 0x9E3779B9;
+    private static final int DISTANCE_MULTIPLIER = 0x85EBCA6B;
+    private static final long VALUE_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int SMALL_VERSION_BYTES = 48;
     private static final int SEGMENT_BITS = 14;
     private static final int SEGMENT_BYTES = 1 << SEGMENT_BITS;
@@ -84,28 +86,79 @@ final class VersionLog {
     }
 
     /** Overwrites the value with one of the same length. */
-    void setValue(long address, byte[] array, int start) {
-        System.arraycopy(
-                array, start, getSegment(address), getValueStart(address), Math.max(0, getValueLength(address)));
-        Bytes.putInt(getSegment(address), getOffset(address) + 4, computeChecksum(address));
+    void setValue(long address, long keyHash, byte[] array, int start) {
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        int valueStart = getValueStart(address);
+        int valueLength = getValueLength(address);
+        // A load of the bytes that were just copied would wait until all earlier stores have reached the cache.
+        Bytes.putInt(segment, offset + 4, computeChecksum(segment, offset, keyHash, array, start));
+        System.arraycopy(array, start, segment, valueStart, Math.max(0, valueLength));
+    }
+
+    /** A faster {@link #setValue}. Returns false unless the version is a change of {@code key} with the value's length. */
+    boolean tryReplaceValue(long address, byte[] key, byte[] value) {
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        if ((Bytes.getInt(segment, offset) & ~NEW) != (long) key.length << FLAG_BITS
+                || Bytes.getInt(segment, offset + 8) != value.length
+                || !Bytes.areEqual(key.length, segment, offset + HEADER_BYTES, key, 0)) {
+            return false;
+        }
+        // The checksum changes by the difference, so a damaged version still fails its next verification.
+        int valueStart = offset + HEADER_BYTES + key.length;
+        int difference = hashValue(value, 0, value.length) - hashValue(segment, valueStart, value.length);
+        Bytes.putInt(segment, offset + 4, Bytes.getInt(segment, offset + 4) + difference);
+        System.arraycopy(value, 0, segment, valueStart, value.length);
+        return true;
     }
 
     /** Throws {@link CorruptionException} if the version has changed since {@link #setValue}, except by {@link #setFlags}. */
     void verifyVersion(long address) {
-        if (Bytes.getInt(getSegment(address), getOffset(address) + 4) != computeChecksum(address)) {
+        if (getKeyLength(address) > getSegment(address).length - getKeyStart(address)) {
+            throw describeDamage(address);
+        }
+        verifyChecksum(address, hashKey(address));
+    }
+
+    /** Verifies the version, and returns whether it has the key. A key that is equal need not be hashed again. */
+    boolean hasVerifiedKey(long address, byte[] array, int start, int length, long keyHash) {
+        if (!hasKey(address, array, start, length)) {
+            // A damaged key must not look like another key, or a lookup would find an older version in the runs.
+            verifyVersion(address);
+            return false;
+        }
+        verifyChecksum(address, keyHash);
+        return true;
+    }
+
+    private void verifyChecksum(long address, long keyHash) {
+        byte[] segment = getSegment(address);
+        int offset = getOffset(address);
+        int valueStart = offset + HEADER_BYTES + (Bytes.getInt(segment, offset) >>> FLAG_BITS);
+        if (Bytes.getInt(segment, offset + 8) > segment.length - valueStart) {
+            throw describeDamage(address);
+        }
+        if (Bytes.getInt(segment, offset + 4) != computeChecksum(segment, offset, keyHash, segment, valueStart)) {
             throw describeDamage(address);
         }
     }
 
-    private int computeChecksum(long address) {
-        byte[] segment = getSegment(address);
-        int offset = getOffset(address);
-        long byteCount = (long) HEADER_BYTES + getKeyLength(address) + Math.max(0, getValueLength(address));
-        if (byteCount > segment.length - offset) {
-            throw describeDamage(address);
+    private static int computeChecksum(byte[] segment, int offset, long keyHash, byte[] valueArray, int valueStart) {
+        int valueLength = Bytes.getInt(segment, offset + 8);
+        int header = valueLength * LENGTH_MULTIPLIER + Bytes.getInt(segment, offset + 12) * DISTANCE_MULTIPLIER;
+        return Bytes.getInt(segment, offset) + header + (int) keyHash + hashValue(valueArray, valueStart, valueLength);
+    }
+
+    /** A short value is three overlapping words, so that its length causes no branch. */
+    private static int hashValue(byte[] array, int start, int length) {
+        int last = length - Integer.BYTES;
+        if (last < 0 || last > 2 * Integer.BYTES) {
+            return (int) Entries.hashKey(array, start, Math.max(0, length));
         }
-        return (int) Entries.hashKey(segment, offset + HASHED_OFFSET, (int) byteCount - HASHED_OFFSET)
-                ^ Bytes.getInt(segment, offset);
+        long hash = Bytes.getInt(array, start) * VALUE_MULTIPLIER;
+        hash = (hash + Bytes.getInt(array, start + last / 2)) * VALUE_MULTIPLIER;
+        return (int) (((hash + Bytes.getInt(array, start + last)) * VALUE_MULTIPLIER) >>> Integer.SIZE);
     }
 
     private static CorruptionException describeDamage(long address) {
@@ -157,7 +210,7 @@ final class VersionLog {
 
     void setFlags(long address, int flags) {
         int checksum = Bytes.getInt(getSegment(address), getOffset(address) + 4);
-        Bytes.putInt(getSegment(address), getOffset(address) + 4, checksum ^ getFlags(address) ^ flags);
+        Bytes.putInt(getSegment(address), getOffset(address) + 4, checksum - getFlags(address) + flags);
         Bytes.putInt(getSegment(address), getOffset(address), (getKeyLength(address) << FLAG_BITS) | flags);
     }
 

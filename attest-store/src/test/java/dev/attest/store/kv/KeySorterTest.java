@@ -25,7 +25,7 @@ class KeySorterTest {
             }
             expected.add(key);
             addresses[index] = log.appendVersion(key, 0, key.length, -1, 0, VersionLog.NONE);
-            log.setValue(addresses[index], key, 0);
+            log.setValue(addresses[index], Entries.hashKey(key), key, 0);
         }
         expected.sort(Arrays::compareUnsigned);
         assertThat(Arrays.deepEquals(

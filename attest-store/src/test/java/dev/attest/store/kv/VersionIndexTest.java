@@ -15,7 +15,7 @@ class VersionIndexTest {
             log.truncate(log.getTail() + (1L << 28) - log.getTail() % (1L << 28));
             long previous = index.findVersion(key, 0, 1, keyHash);
             long address = log.appendVersion(key, 0, 1, -1, 0, previous);
-            log.setValue(address, key, 0);
+            log.setValue(address, keyHash, key, 0);
             index.replaceVersion(keyHash, previous, address);
             assertThat(log.getPrevious(address)).isEqualTo(previous);
             log.dropBelow(address + step % 3 / 2);
