@@ -64,6 +64,11 @@ public final class CoalescingCursor implements Cursor {
     }
 
     @Override
+    public void recycleBatch(Batch batch) {
+        delegate.recycleBatch(batch);
+    }
+
+    @Override
     public long getEndOffset() {
         return delegate.getEndOffset();
     }

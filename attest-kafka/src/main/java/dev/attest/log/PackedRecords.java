@@ -24,7 +24,7 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
     private static final int HEADER_OVERHEAD_BYTES = 10;
 
     private static final int MIN_CHUNK_BYTES = 512;
-    private static final int MAX_CHUNK_BYTES = 64 << 10;
+    private static final int MAX_CHUNK_BYTES = ReusedArrays.MIN_REUSED_BYTES;
 
     /** Records up to the position of {@code buffer}, and the list that their topic indexes refer to. */
     private static final class Chunk {
@@ -92,7 +92,7 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
         int maxRecordBytes = Math.toIntExact(RecordSpan.MAX_OVERHEAD_BYTES + computeContentBytes(key, value, headers));
         if (buffer.remaining() < maxRecordBytes) {
             int chunkBytes = (int) Math.min(MAX_CHUNK_BYTES, Math.max(MIN_CHUNK_BYTES, packedBytes));
-            buffer = ByteBuffer.allocate(Math.max(maxRecordBytes, chunkBytes));
+            buffer = ByteBuffer.wrap(ReusedArrays.acquireArray(Math.max(maxRecordBytes, chunkBytes)));
             chunks.add(new Chunk(buffer, topics));
         }
         RecordSpan.writeRecord(buffer, topicIndex, partition, timestampMs, key, value, headers);
@@ -126,6 +126,13 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
 
     public long getMarkedBytes() {
         return markedBytes;
+    }
+
+    /** Lets other records overwrite these. Neither they nor their sources in {@link #concatenate} may be used again. */
+    @SuppressWarnings("ByteBufferBackingArray") // Each chunk is a whole array.
+    public void releaseArrays() {
+        chunks.forEach(chunk -> ReusedArrays.releaseArray(chunk.buffer.array()));
+        chunks.clear();
     }
 
     /** Returns each partition's records in order, without copying them. */

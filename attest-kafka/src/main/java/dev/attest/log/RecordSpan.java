@@ -28,6 +28,7 @@ public final class RecordSpan {
     private static final int LENGTH_OFFSET = 16;
     private static final int CONTENT_OFFSET = 20;
     private static final int NULL_LENGTH = -1;
+    private static final int CACHE_LINE_BYTES = 64;
 
     /** Receives one record. A negative {@code timestampMs} means no timestamp. */
     public interface Visitor {
@@ -38,6 +39,9 @@ public final class RecordSpan {
     private final ByteBuffer chunk;
     private final int start;
     private final int end;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
+    private int loadedSum;
 
     /** The span at index {@code start} of {@code chunk}, whose records end at its position. */
     RecordSpan(ByteBuffer chunk, int start, List<String> topics, boolean isMixed) {
@@ -90,12 +94,22 @@ public final class RecordSpan {
 
     @SuppressWarnings("ByteBufferBackingArray") // PackedRecords allocates each chunk.
     public void visitRecords(Visitor visitor) {
+        loadedSum = loadLines(chunk.array(), start, end);
         for (int index = start; index < end; ) {
             int contentLength = chunk.getInt(index + LENGTH_OFFSET);
             visitor.visitRecord(
                     chunk.getLong(index + TIMESTAMP_OFFSET), chunk.array(), index + CONTENT_OFFSET, contentLength);
             index += CONTENT_OFFSET + contentLength;
         }
+    }
+
+    /** These cache misses overlap, while each record's would have to wait for the length of the previous one. */
+    private static int loadLines(byte[] array, int start, int end) {
+        int sum = 0;
+        for (int index = start; index < end; index += CACHE_LINE_BYTES) {
+            sum += array[index];
+        }
+        return sum;
     }
 
     void decodeRecords(List<ProducerRecord<byte[], byte[]>> target) {

@@ -21,7 +21,7 @@ final class Transaction {
     private final Map<Participant, Member> members;
     private final TransactionWriter writer;
     private final CompletableFuture<long[]> result;
-    private final int outputCount;
+    private final PackedRecords outputs;
     private final long startMs;
     private final long throttledMsAtStart;
     private long acknowledgedBatchCount;
@@ -35,7 +35,7 @@ final class Transaction {
             Scheduling scheduling) {
         this.members = members;
         this.writer = writer;
-        outputCount = outputs.size();
+        this.outputs = outputs;
         startMs = scheduling.getNowMs();
         lastProgressMs = startMs;
         throttledMsAtStart = writer.getThrottledMs();
@@ -102,7 +102,8 @@ final class Transaction {
             long[] offsets = result.join();
             members.forEach((participant, member) ->
                     participant.onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()])));
-            listener.onCommit(getElapsedMs(nowMs), members.size(), outputCount);
+            listener.onCommit(getElapsedMs(nowMs), members.size(), outputs.size());
+            outputs.releaseArrays();
         }
         return failure;
     }

@@ -105,17 +105,27 @@ final class InputQueue implements Handover, AutoCloseable {
     /** Takes batches from the cursor until one has a record, and returns whether the first one is admitted. */
     boolean fill() {
         while (index == records.size()) {
-            Cursor.Batch batch = cursor.poll();
-            batchStart = batchEnd;
-            index = 0;
-            if (batch == null) {
-                records = FetchedRecords.EMPTY;
+            if (!pollBatch()) {
                 return false;
             }
+        }
+        return !isWaitingForHandover();
+    }
+
+    private boolean pollBatch() {
+        // The array of a single large record might first have to be decompressed again.
+        if (records.size() > 1) {
+            cursor.recycleBatch(new Cursor.Batch(records, batchEnd));
+        }
+        records = FetchedRecords.EMPTY;
+        index = 0;
+        batchStart = batchEnd;
+        Cursor.Batch batch = cursor.poll();
+        if (batch != null) {
             records = batch.records();
             batchEnd = batch.next();
         }
-        return !isWaitingForHandover();
+        return batch != null;
     }
 
     /** Returns the batch whose records from {@link #getFirstIndex} on are the queue. */

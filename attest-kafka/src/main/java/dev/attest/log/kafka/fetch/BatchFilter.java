@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.fetch;
 
+import dev.attest.log.ReusedArrays;
 import dev.attest.store.InputPosition;
 import java.io.IOException;
 import java.io.InputStream;
@@ -130,7 +131,7 @@ final class BatchFilter {
 
         void emitPiece() {
             if (nextOffset > startOffset) {
-                emitBytes(QueueArrays.copyRange(batch.getArray(), pieceStart, pieceEnd), pieceEnd - pieceStart);
+                emitBytes(ReusedArrays.copyRange(batch.getArray(), pieceStart, pieceEnd), pieceEnd - pieceStart);
             }
         }
 

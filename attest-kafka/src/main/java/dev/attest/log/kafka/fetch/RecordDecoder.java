@@ -2,6 +2,7 @@ package dev.attest.log.kafka.fetch;
 
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
+import dev.attest.log.ReusedArrays;
 import dev.attest.store.InputPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -252,7 +253,7 @@ final class RecordDecoder {
                 if (!batch.advance()) {
                     isFinished = true;
                     if (!isArrayShared) {
-                        QueueArrays.releaseArray(input.bytes());
+                        ReusedArrays.releaseArray(input.bytes());
                     }
                     return false;
                 }

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
  */
 final class TemplateCompressor {
     /** The copy of literals writes up to this many bytes past their end. */
-    static final int TARGET_PADDING_BYTES = 8;
+    static final int TARGET_PADDING_BYTES = 16;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long LOW_BITS = 0x0101010101010101L;
@@ -30,9 +30,13 @@ final class TemplateCompressor {
     private final long[] anchors;
     private final int[] previousIndexes;
 
+    /** For each anchor, the bytes that its search skips at first: a little less than its last variable part. */
+    private final int[] skippedLengths;
+
     private TemplateCompressor(long[] anchors) {
         this.anchors = anchors;
         previousIndexes = new int[anchors.length];
+        skippedLengths = new int[anchors.length];
     }
 
     /** Finds the anchors of the records, of {@code recordBytes} on average, from {@code start} up to {@code end}. */
@@ -93,7 +97,7 @@ final class TemplateCompressor {
                 previousIndexes[anchor] = previousIndex + distance;
                 continue;
             }
-            int index = findWord(source, searchStart, searchEnd, anchors[anchor]);
+            int index = findAnchor(source, searchStart, searchEnd, anchor);
             if (index == searchEnd) {
                 break;
             }
@@ -112,13 +116,25 @@ final class TemplateCompressor {
         return output + end - literalStart;
     }
 
-    /** Tests 8 positions at a time for the word's first two bytes, so the length of a number causes no branch. */
+    /** Most variable parts have nearly the length of their predecessor, so one test without a loop finds the anchor. */
+    private int findAnchor(byte[] source, int start, int end, int anchor) {
+        long word = anchors[anchor];
+        int index = start + skippedLengths[anchor];
+        if (index + Long.BYTES < end) {
+            index += Long.numberOfTrailingZeros(matchWordEnds(source, index, word)) >>> 3;
+            if (getWord(source, index) == word) {
+                return index;
+            }
+        }
+        index = findWord(source, start, end, word);
+        skippedLengths[anchor] =
+                Math.max(0, Math.max(index - start - 7, Math.min(index - start, skippedLengths[anchor])));
+        return index;
+    }
+
     private static int findWord(byte[] source, int start, int end, long word) {
-        long firstBytes = (word & 0xFF) * LOW_BITS;
-        long secondBytes = (word >>> 8 & 0xFF) * LOW_BITS;
         for (int index = start; index < end; index += Long.BYTES) {
-            long differences = (getWord(source, index) ^ firstBytes) | (getWord(source, index + 1) ^ secondBytes);
-            for (long zeros = (differences - LOW_BITS) & ~differences & LOW_BITS << 7; zeros != 0; zeros &= zeros - 1) {
+            for (long zeros = matchWordEnds(source, index, word); zeros != 0; zeros &= zeros - 1) {
                 int candidate = index + (Long.numberOfTrailingZeros(zeros) >>> 3);
                 if (getWord(source, candidate) == word) {
                     return Math.min(candidate, end);
@@ -128,15 +144,22 @@ final class TemplateCompressor {
         return end;
     }
 
+    /** Tests 8 positions for two bytes of {@code word}, and sets a bit in the byte of each that may match. */
+    private static long matchWordEnds(byte[] source, int index, long word) {
+        long differences = (getWord(source, index) ^ ((word & 0xFF) * LOW_BITS))
+                | (getWord(source, index + 7) ^ ((word >>> 56) * LOW_BITS));
+        return (differences - LOW_BITS) & ~differences & LOW_BITS << 7;
+    }
+
     private static int findMatchEnd(byte[] source, int start, int end, int distance) {
         int index = start;
-        for (; index < end; index += Long.BYTES) {
-            long difference = getWord(source, index) ^ getWord(source, index - distance);
-            if (difference != 0) {
-                return index + (Long.numberOfTrailingZeros(difference) >>> 3);
-            }
+        // The compiler prepares a loop with a limit for many iterations, which costs more than these few.
+        long difference = getWord(source, index) ^ getWord(source, index - distance);
+        while ((difference | (end - 1 - index) >>> 31) == 0) {
+            index += Long.BYTES;
+            difference = getWord(source, index) ^ getWord(source, index - distance);
         }
-        return index;
+        return index < end ? index + (Long.numberOfTrailingZeros(difference) >>> 3) : index;
     }
 
     private static int writeSequence(
@@ -146,7 +169,11 @@ final class TemplateCompressor {
         int copiedBytes = 0;
         do {
             WORDS.set(target, output + copiedBytes, getWord(source, literalStart + copiedBytes));
-            copiedBytes += Long.BYTES;
+            WORDS.set(
+                    target,
+                    output + copiedBytes + Long.BYTES,
+                    getWord(source, literalStart + copiedBytes + Long.BYTES));
+            copiedBytes += 2 * Long.BYTES;
         } while (copiedBytes < literalBytes);
         output += literalBytes;
         target[output] = (byte) distance;

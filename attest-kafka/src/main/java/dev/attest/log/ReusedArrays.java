@@ -1,4 +1,4 @@
-package dev.attest.log.kafka.fetch;
+package dev.attest.log;
 
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
@@ -8,18 +8,18 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reuses the arrays of a backlog's queued batches, which each young collection would otherwise copy (journal/rebuild.md).
- * A released array is weakly reachable, so it counts against no limit. Thread-safe.
+ * Reuses the arrays of a backlog's fetched batches and staged outputs, which each young collection would otherwise copy
+ * (journal/rebuild.md). A released array is weakly reachable, so it counts against no limit. Thread-safe.
  */
-final class QueueArrays {
-    private static final int MIN_REUSED_BYTES = 64 << 10;
+public final class ReusedArrays {
+    static final int MIN_REUSED_BYTES = 64 << 10;
     private static final int LENGTH_STEP = 16 << 10;
     private static final Map<Integer, ArrayDeque<WeakReference<byte[]>>> RELEASED_BY_LENGTH = new HashMap<>();
 
-    private QueueArrays() {}
+    private ReusedArrays() {}
 
     /** Returns an array that starts with the bytes of {@code source} from index {@code from} up to {@code to}. */
-    static byte[] copyRange(byte[] source, int from, int to) {
+    public static byte[] copyRange(byte[] source, int from, int to) {
         if (to - from < MIN_REUSED_BYTES) {
             return Arrays.copyOfRange(source, from, to);
         }
@@ -32,8 +32,14 @@ final class QueueArrays {
         return array;
     }
 
+    /** Returns an array of {@code length} bytes, with any content. */
+    static byte[] acquireArray(int length) {
+        byte[] array = length < MIN_REUSED_BYTES ? null : pollArray(length);
+        return array != null ? array : new byte[length];
+    }
+
     /** No thread may use {@code array} afterwards. */
-    static void releaseArray(byte[] array) {
+    public static void releaseArray(byte[] array) {
         if (array.length >= MIN_REUSED_BYTES && array.length % LENGTH_STEP == 0) {
             synchronized (RELEASED_BY_LENGTH) {
                 RELEASED_BY_LENGTH
