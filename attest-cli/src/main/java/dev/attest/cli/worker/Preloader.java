@@ -2,7 +2,9 @@ package dev.attest.cli.worker;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.log.kafka.RelocatedClasses;
+import dev.attest.store.memory.MemoryLimit;
 import java.lang.invoke.MethodHandles;
+import net.jpountz.lz4.LZ4Factory;
 
 /** Runs a worker's slowest class initializers on a spare core while the command line is parsed (journal/start-up.md). */
 public final class Preloader extends Thread {
@@ -27,5 +29,7 @@ public final class Preloader extends Thread {
         } catch (IllegalAccessException e) {
             throw new AssertionError(e);
         }
+        MemoryLimit.readProcessLimitBytes();
+        LZ4Factory.fastestInstance();
     }
 }

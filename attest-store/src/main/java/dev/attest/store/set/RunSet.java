@@ -151,9 +151,8 @@ final class RunSet {
                 .sorted(Comparator.comparingLong(Run::getEntryCount))
                 .map(run -> new FilterLoad(run, filters.getWordCount(run)))
                 .toList();
-        List<FilterLoad> uncovered = missing.stream()
-                .filter(load -> combined == null || combined.getColumnMask(load.run()) == 0)
-                .toList();
+        List<FilterLoad> uncovered =
+                missing.stream().filter(load -> !isCovered(load.run())).toList();
         if (!uncovered.isEmpty()) {
             return new RunJob<Run>(0, context -> loadFilters(uncovered, context), unused -> {});
         }
@@ -165,6 +164,10 @@ final class RunSet {
                     return loadFilters(missing, context);
                 },
                 unused -> {});
+    }
+
+    private boolean isCovered(Run run) {
+        return combined != null && combined.getColumnMask(run) != 0;
     }
 
     private @Nullable TableJob prepareCombinedFilter() {
@@ -229,6 +232,7 @@ final class RunSet {
         for (Run run : runs) {
             // Reading a small filter whole costs less than reading one block of it for each pair.
             if (run.getFilter() == null
+                    && !isCovered(run)
                     && run.getLayout().getFilterBlockCount() <= SEQUENTIAL_BLOCKS_PER_RANDOM_READ * (to - from)) {
                 filters.update();
                 run.loadFilter(filters.getWordCount(run), () -> {});
