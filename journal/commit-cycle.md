@@ -74,4 +74,5 @@ against 367 and 749 ms at R = 51 ms for cf5b364 (7.2 R and 14.7 R). The targets 
 
 Wrong guess: that each step takes one R. Produce and markers wait for the slowest follower of some 26 partitions, and a
 coordinator has one marker request in flight per broker. So what is left is in those two steps. Fewer replica sets per
-worker should shorten both; a third ID in turn could save at most 22 ms, for a quarter more commits.
+worker should shorten both; a third ID in turn could save at most 22 ms, for a quarter more commits. [The next measurements](marker-queues.md)
+refuted the first and found the tail's cause.

@@ -39,7 +39,6 @@ public final class CommitCycle implements AutoCloseable {
     private final Arrivals arrivals = new Arrivals();
     private State state = State.SEALING;
     private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
-    private @Nullable CompletableFuture<?> preparation;
     private boolean isDeferred;
     private boolean hasProcessedInStep;
     private long lastSealMs;
@@ -177,7 +176,6 @@ public final class CommitCycle implements AutoCloseable {
         boolean needsStep = committer.poll();
         Session session = getReadySession();
         if (session == null) {
-            preparation = null;
             arrivals.getTasks().clear();
             fetchNow();
             return needsStep;
@@ -238,7 +236,6 @@ public final class CommitCycle implements AutoCloseable {
         }
         processingMs = 0;
         lastSealMs = nowMs;
-        preparation = null;
     }
 
     private void startCycle(long nowMs) {
@@ -257,16 +254,8 @@ public final class CommitCycle implements AutoCloseable {
     }
 
     private boolean isWriterReady(Session session) {
-        if (!scheduling.hasReached(commitAtMs)) {
-            return false;
-        }
-        if (preparation == null) {
-            preparation = session.getProducers().getNextWriter().prepareCommit();
-            if (!preparation.isDone()) {
-                var unused = scheduling.watch(preparation);
-            }
-        }
-        return preparation.isDone() || scheduling.hasReached(writerDeadlineMs);
+        return scheduling.hasReached(commitAtMs)
+                && (session.getProducers().pollNextWriter() || scheduling.hasReached(writerDeadlineMs));
     }
 
     /** Returns whether no deferred input is left, or one commit interval has passed in the wait for it. */

@@ -18,11 +18,15 @@ final class Producers {
     private final UUID sessionId;
     private final List<CompletableFuture<TransactionWriter>> writers;
     private final CompletableFuture<Void> initialization;
+    private final Scheduling scheduling;
+    private final @Nullable CompletableFuture<?>[] preparations;
     private int turnIndex;
 
     Producers(UUID sessionId, Log log, Scheduling scheduling) {
         this.sessionId = sessionId;
+        this.scheduling = scheduling;
         writers = log.openWriters(sessionId);
+        preparations = new CompletableFuture<?>[Math.min(writers.size(), TransactionWriter.MAX_TURN_COUNT)];
         initialization = scheduling.watch(CompletableFuture.allOf(writers.toArray(CompletableFuture<?>[]::new)));
     }
 
@@ -50,8 +54,26 @@ final class Producers {
         return writers.get(turnIndex).join();
     }
 
+    /** Returns whether the next writer is ready. One that is not loses its turn to one that is. */
+    boolean pollNextWriter() {
+        for (int attempt = 0; attempt < preparations.length; attempt++) {
+            CompletableFuture<?> preparation = preparations[turnIndex];
+            if (preparation == null) {
+                preparation = getNextWriter().prepareCommit();
+                preparations[turnIndex] = preparation.isDone() ? preparation : scheduling.watch(preparation);
+            }
+            if (preparation.isDone()) {
+                return true;
+            }
+            turnIndex = (turnIndex + 1) % preparations.length;
+        }
+        return false;
+    }
+
+    /** Notes that the next writer has started a transaction. */
     void advanceTurn() {
-        turnIndex = (turnIndex + 1) % Math.min(writers.size(), TransactionWriter.MAX_TURN_COUNT);
+        preparations[turnIndex] = null;
+        turnIndex = (turnIndex + 1) % preparations.length;
     }
 
     @Nullable

@@ -33,6 +33,13 @@ class CommitCycleTest {
     }
 
     @Test
+    void writerWithQueuedMarkersLosesItsTurns() {
+        runUntilDeferred();
+        thread.lastWriter.markerQueueMs = 450;
+        assertThat(thread.runSteps(2_000)).hasSize(20).containsOnly(new Seal(INTERVAL_MS, 1, 1, false));
+    }
+
+    @Test
     void commitsReturnToTheirIntervalWhenTheBrokersRecover() {
         thread.replicationMs = 60;
         thread.runSteps(10_000);

@@ -10,6 +10,7 @@ final class FakeWriter implements TransactionWriter {
     private final FakeThread thread;
     CompletableFuture<long[]> commit = CompletableFuture.completedFuture(null);
     long acknowledgedBatchCount;
+    long markerQueueMs;
     boolean isNearLastEpoch;
     boolean isThrottled;
     boolean isClosed;
@@ -24,7 +25,7 @@ final class FakeWriter implements TransactionWriter {
         if (thread.nowMs >= startMs + 2 * thread.replicationMs) {
             commit.complete(new long[1]);
         }
-        if (thread.nowMs >= startMs + 5 * thread.replicationMs && !thread.isPreparationBlocked) {
+        if (thread.nowMs >= startMs + 5 * thread.replicationMs + markerQueueMs && !thread.isPreparationBlocked) {
             preparation.complete(null);
         }
     }

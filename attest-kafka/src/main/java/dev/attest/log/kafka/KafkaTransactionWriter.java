@@ -3,6 +3,7 @@ package dev.attest.log.kafka;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerDelay;
 import dev.attest.log.kafka.marker.MarkerGuard;
+import dev.attest.log.kafka.marker.MarkerPacer;
 import dev.attest.log.kafka.marker.MarkerWait;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.RequestLoop;
@@ -46,7 +47,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private final Supplier<@Nullable MarkerGuard> guardSource;
     private final Consumer<Client> onClose;
     private final BlockingQueue<Integer> expectedPartitions = new LinkedBlockingQueue<>();
-    private volatile boolean isBeginPending;
+    private volatile CompletableFuture<Boolean> readiness = CompletableFuture.completedFuture(true);
     private volatile boolean isCommitRequested;
     private volatile List<String> topics = List.of();
     private volatile @Nullable Commit lastCommit;
@@ -57,11 +58,13 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private volatile @Nullable MarkerWait markerWait;
 
     // Only the executor's thread uses the remaining fields.
+    private final MarkerPacer pacer = new MarkerPacer();
     private @Nullable Future<?> timer;
     private Map<TopicPartition, TransactionalProducer.WrittenRange> previousOffsets = Map.of();
     private boolean hasConfirmedMarkers;
     private long previousEndNanos;
     private long emptyCommitMs = Long.MAX_VALUE;
+    private long idleSinceNanos;
 
     /** {@code guardSource} returns null while no broker skips markers. The session uses {@code turnCount} writers in turn. */
     KafkaTransactionWriter(
@@ -94,7 +97,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
 
     @Override
     public CompletableFuture<?> prepareCommit() {
-        return isBeginPending ? submit(this::beginEarly) : CompletableFuture.completedFuture(null);
+        return readiness;
     }
 
     @Override
@@ -159,6 +162,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         if (!executor.isShutdown()) {
             executor.execute(this::closeProducer);
             executor.shutdown();
+            readiness.complete(false);
             Thread current = thread;
             if (current != null) {
                 current.interrupt();
@@ -172,9 +176,9 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             long requestedAtMs)
             throws ExecutionException, InterruptedException {
-        isBeginPending = false;
         emptyCommitMs = Long.MAX_VALUE;
-        long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - previousEndNanos);
+        readiness.complete(true);
+        long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos);
         waitForPreviousTransaction();
         TransactionalProducer.Offsets offsets =
                 Objects.requireNonNull(producer).commit(outputs, changelogRecords, requestedAtMs);
@@ -184,25 +188,31 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         previousOffsets = offsets.partitionOffsets();
         hasConfirmedMarkers = false;
         previousEndNanos = System.nanoTime();
+        idleSinceNanos = previousEndNanos;
         // Beginning early costs a request, and a marker for each partition that is added in vain.
         if (idleMs < getMaxIdleMs()
                 && 20L * turnCount * producer.getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
                 && 4 * newPartitions.size() < previousOffsets.size()) {
-            isBeginPending = true;
-            // Until its markers are written, the coordinator would refuse.
-            startTimer(idleMs / 2, this::beginEarly);
+            scheduleBegin(offsets.timings());
         }
         return offsets;
     }
 
-    private @Nullable Void beginEarly() throws ExecutionException, InterruptedException {
-        if (isBeginPending) {
-            waitForPreviousTransaction();
-            if (Objects.requireNonNull(producer).begin(previousOffsets.keySet())) {
-                scheduleEmptyCommit();
-            }
-            isBeginPending = false;
+    private synchronized void scheduleBegin(Timings commit) {
+        if (!executor.isShutdown()) {
+            readiness = new CompletableFuture<>();
+            startTimer(pacer.computeBeginDelayMs(commit), () -> beginEarly(commit));
         }
+    }
+
+    private @Nullable Void beginEarly(Timings commit) throws ExecutionException, InterruptedException {
+        waitForPreviousTransaction();
+        if (Objects.requireNonNull(producer).begin(previousOffsets.keySet())) {
+            scheduleEmptyCommit();
+        }
+        idleSinceNanos = System.nanoTime();
+        long pauseMs = pacer.computePauseMs(commit, TimeUnit.NANOSECONDS.toMillis(idleSinceNanos - previousEndNanos));
+        var unused = readiness.completeOnTimeout(true, pauseMs, TimeUnit.MILLISECONDS);
         return null;
     }
 

@@ -26,7 +26,7 @@ final class RetryTimer {
 
     /** For a routine wait, whose end a doubled delay would overshoot by up to its whole length. */
     void backOffSlowly() {
-        startDelay(delayMs + 1 + delayMs / 8);
+        startDelay(delayMs + 1 + delayMs / 4);
     }
 
     private void startDelay(long requestedMs) {
