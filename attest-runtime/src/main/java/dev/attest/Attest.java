@@ -6,7 +6,6 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.LogException;
 import dev.attest.task.WorkerListener;
-import dev.attest.worker.Worker;
 
 /** Starts workers. Run any number of them with the same {@code application.id}; they share its tasks. */
 public final class Attest {
@@ -25,15 +24,7 @@ public final class Attest {
 
     /** Starts a worker that reports its events to {@code listener}. */
     public static RunningWorker start(Application application, AttestConfig config, WorkerListener listener) {
-        ApplicationProgram program = new ApplicationProgram(application, config.getApplicationId());
-        WorkerResources resources = WorkerResources.open(config, program.getTopics());
-        try {
-            Worker worker = new Worker(config.getWorkerSettings(), program, resources.createEnvironment(listener));
-            return new RunningWorker(worker, program, resources);
-        } catch (RuntimeException e) {
-            resources.close();
-            throw e;
-        }
+        return new RunningWorker(new ApplicationProgram(application, config.getApplicationId()), config, listener);
     }
 
     /**

@@ -4,7 +4,9 @@ import dev.attest.api.CommittedState;
 import dev.attest.api.QueryException;
 import dev.attest.api.QueryResult;
 import dev.attest.api.QuerySpec;
+import dev.attest.config.AttestConfig;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.task.WorkerListener;
 import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerStatus;
 import dev.attest.worker.WorkerThreads;
@@ -16,14 +18,61 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker that {@link Attest#start} has started. Thread-safe. */
 public final class RunningWorker implements AutoCloseable {
-    private final Worker worker;
-    private final ApplicationProgram program;
-    private final CompletableFuture<Void> termination;
 
-    RunningWorker(Worker worker, ApplicationProgram program, WorkerResources resources) {
-        this.worker = worker;
+    private final ApplicationProgram program;
+    private final AttestConfig config;
+    private final WorkerListener listener;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private volatile Worker worker;
+    private volatile boolean isClosed;
+    private CompletableFuture<Void> workerEnd = CompletableFuture.completedFuture(null);
+
+    RunningWorker(ApplicationProgram program, AttestConfig config, WorkerListener listener) {
         this.program = program;
-        termination = WorkerThreads.start(worker).whenComplete((result, failure) -> resources.close());
+        this.config = config;
+        this.listener = listener;
+        synchronized (this) {
+            worker = startWorker();
+        }
+    }
+
+    private Worker startWorker() {
+        WorkerResources resources = WorkerResources.open(config, program.getTopics());
+        try {
+            Worker started = new Worker(config.getWorkerSettings(), program, resources.createEnvironment(listener));
+            var unusedStop = started.getRestartRequest().thenRun(() -> {
+                Thread thread = new Thread(this::restartWorker, "attest-restart");
+                thread.setDaemon(false);
+                thread.start();
+            });
+            workerEnd = WorkerThreads.start(started).whenComplete((result, failure) -> resources.close());
+            var unusedEnd = workerEnd.whenComplete((result, failure) -> {
+                if (failure != null) {
+                    termination.completeExceptionally(failure);
+                } else if (!started.getRestartRequest().isDone()) {
+                    termination.complete(null);
+                }
+            });
+            return started;
+        } catch (RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Its thread keeps the JVM alive between the two workers. */
+    private synchronized void restartWorker() {
+        worker.requestStop();
+        try {
+            join(workerEnd);
+            if (isClosed) {
+                termination.complete(null);
+            } else {
+                worker = startWorker();
+            }
+        } catch (RuntimeException | Error e) {
+            termination.completeExceptionally(e);
+        }
     }
 
     /** Returns the worker's health, and the phase, verdict and lag of each of its tasks. */
@@ -80,7 +129,10 @@ public final class RunningWorker implements AutoCloseable {
     /** Hands the tasks over to other workers, and waits until the worker has stopped. Throws no earlier failure. */
     @Override
     public void close() {
-        worker.requestStop();
+        isClosed = true;
+        synchronized (this) {
+            worker.requestStop();
+        }
         termination.exceptionally(failure -> null).join();
     }
 

@@ -164,7 +164,9 @@ public final class ControlReader implements ControlView, AutoCloseable {
         scheduling.scheduleStep(Math.max(0, reopenAtMs - scheduling.getNowMs()));
         lostPositionCount += failure instanceof PositionLostException ? 1 : 0;
         String message = "cannot read " + partition.topic() + ", so claims can be missing: " + failure.getMessage()
-                + (isLogDamaged() ? ". Restart the worker after repairing the log" : ". The worker keeps trying");
+                + (isLogDamaged()
+                        ? ". The worker restarts itself, unless the topic was deleted"
+                        : ". The worker keeps trying");
         if (!message.equals(cursorFailure)) {
             LOGGER.error("Processing stops: {}", message);
         }

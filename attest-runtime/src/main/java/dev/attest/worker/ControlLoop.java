@@ -54,6 +54,7 @@ final class ControlLoop extends Loop {
     private final List<TaskLoop> taskLoops;
     private final TaskDispatcher dispatcher;
     private final QueryRouter queries;
+    private final LostControlTail lostTail;
     private volatile boolean isLeaving;
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
@@ -107,6 +108,7 @@ final class ControlLoop extends Loop {
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())
                 .toList();
+        lostTail = new LostControlTail(control, context);
         queries = new QueryRouter(context, tasks, this);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
     }
@@ -121,6 +123,10 @@ final class ControlLoop extends Loop {
 
     QueryRouter getQueries() {
         return queries;
+    }
+
+    CompletableFuture<Void> getRestartRequest() {
+        return lostTail.getRestartRequest();
     }
 
     AbandonedCalls createAbandonedCalls() {
@@ -199,6 +205,7 @@ final class ControlLoop extends Loop {
             dispatcher.getSlots().forEach(slot -> slot.watchProgress(getNowMs()));
         }
         if (placement != null && exitAnnouncement == null) {
+            lostTail.poll(this);
             if (peerAgent != null && context.monitor().getFault() == null) {
                 peerAgent.poll(placement::listLiveWorkers);
             }

@@ -59,6 +59,11 @@ public final class Worker {
         return control.getTermination();
     }
 
+    /** Completes if this worker can run no task again, but a new one in its stead can. */
+    public CompletableFuture<Void> getRestartRequest() {
+        return control.getRestartRequest();
+    }
+
     public WorkerStatus getStatus() {
         return control.getStatus();
     }

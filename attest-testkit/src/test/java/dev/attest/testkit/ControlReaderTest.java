@@ -38,7 +38,7 @@ class ControlReaderTest {
         for (int partition = 0; partition < 4; partition++) {
             publishHalt(partition);
         }
-        assertThat(host.control.getFault()).contains("claims can be missing", "Restart the worker");
+        assertThat(host.control.getFault()).contains("claims can be missing", "restarts itself");
     }
 
     private void publishHalt(int partition) {

@@ -46,19 +46,11 @@ class InputRecoveryIT {
             ChildProcess worker = job.startWorker();
             job.sendEvents(500);
             job.checkResults();
-            Path input = cluster.getNodes().get(0).getDataDirectory().resolve(job.getInputTopic() + "-0");
-            Path backup = directory.resolve("backup");
-            CommandResult.runCommand("", List.of("cp", "-a", input.toString(), backup.toString()))
-                    .requireExitCode(0);
-            job.sendEvents(500);
-            job.checkResults();
-            worker.stop();
-            ChildProcess broker = cluster.getBrokers().get(0);
-            broker.kill();
-            Files.move(input, directory.resolve("lost"));
-            Files.move(backup, input);
-            broker.start();
-            cluster.waitForBrokers();
+            loseTail(cluster, job.getInputTopic(), () -> {
+                job.sendEvents(500);
+                job.checkResults();
+                worker.stop();
+            });
             job.sendEvents(300);
             worker.start();
             Awaitility.await()
@@ -70,6 +62,40 @@ class InputRecoveryIT {
 
             waitForResults(cluster, job, LongStream.concat(LongStream.range(0, 1_000), LongStream.range(500, 800)));
         }
+    }
+
+    @Test
+    void workersContinueWithoutAnOperatorAfterTheControlTopicLostItsEnd() throws IOException {
+        try (LocalCluster cluster = startCluster("only");
+                PaymentsJob job = createJob(cluster)) {
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(500);
+            job.checkResults();
+            loseTail(cluster, APPLICATION_ID + "-control", () -> {
+                worker.stop();
+                worker.start();
+                job.sendEvents(500);
+                job.checkResults();
+            });
+            job.sendEvents(500);
+            job.resendAndCheck();
+            assertThat(worker.readLog()).contains("restarts itself");
+        }
+    }
+
+    /** Removes what partition 0 of {@code topic} receives during {@code action}, in a restart of the only broker. */
+    private void loseTail(LocalCluster cluster, String topic, Runnable action) throws IOException {
+        Path partition = cluster.getNodes().get(0).getDataDirectory().resolve(topic + "-0");
+        Path backup = directory.resolve("backup");
+        CommandResult.runCommand("", List.of("cp", "-a", partition.toString(), backup.toString()))
+                .requireExitCode(0);
+        action.run();
+        ChildProcess broker = cluster.getBrokers().get(0);
+        broker.kill();
+        Files.move(partition, directory.resolve("lost"));
+        Files.move(backup, partition);
+        broker.start();
+        cluster.waitForBrokers();
     }
 
     @Test

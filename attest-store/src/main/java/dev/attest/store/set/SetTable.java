@@ -18,10 +18,14 @@ import dev.attest.store.table.WindowedSetTable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One windowed set of a task: the runs, the memtables above them, and the buffer above those. */
 final class SetTable implements WindowedSetTable {
+    /** A scan of this many entries takes less time than the wait for a background job. */
+    private static final int MAX_INLINE_SCAN_COUNT = 1_024;
+
     private record RunBuckets(List<Run> runs, BucketLayout layout, Tally sum) {}
 
     /** The combined buckets of the entries that the table held at {@code state}. */
@@ -227,24 +231,37 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable Migration pollAudit() {
-        if (needsAudit() && auditScan != null && auditScan.state().equals(state)) {
+        if (!needsAudit()) {
+            return null;
+        }
+        if (RunSet.sumTallies(runs.getRuns()).count() <= MAX_INLINE_SCAN_COUNT) {
+            auditScan = createAuditScan().apply(() -> {});
+        }
+        if (auditScan != null && auditScan.state().equals(state)) {
             return createComparison(auditScan.held(), () -> hasUnconfirmedExpiry = false);
         }
-        isAuditScanDue = needsAudit();
+        isAuditScanDue = true;
         return null;
     }
 
-    private TableJob prepareAuditScan() {
+    /** The result takes a check for cancellation, and can run on any thread until a merge starts. */
+    private Function<Runnable, AuditScan> createAuditScan() {
         SetState scanned = state;
         List<Run> sources = runs.getRuns();
         BucketLayout buckets = scanned.getOrCreateBuckets();
         BucketDigests unflushed = new BucketDigests(buckets);
         listLogs().forEach(unflushed::addLog);
+        return cancellationCheck -> new AuditScan(
+                scanned, scanRuns(sources, buckets, cancellationCheck).plus(unflushed.combineBuckets(buckets)));
+    }
+
+    private TableJob prepareAuditScan() {
+        Function<Runnable, AuditScan> scan = createAuditScan();
         return new RunJob<AuditScan>(
-                sources.stream().mapToLong(run -> run.getFile().getLength()).sum(),
-                context -> new AuditScan(
-                        scanned,
-                        scanRuns(sources, buckets, context::checkCancelled).plus(unflushed.combineBuckets(buckets))),
+                runs.getRuns().stream()
+                        .mapToLong(run -> run.getFile().getLength())
+                        .sum(),
+                context -> scan.apply(context::checkCancelled),
                 result -> {
                     auditScan = result;
                     isAuditScanDue = false;

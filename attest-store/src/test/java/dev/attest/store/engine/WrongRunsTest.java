@@ -55,6 +55,7 @@ class WrongRunsTest {
     private final List<CommittedRecord> log = new ArrayList<>();
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private int memberCount = 1;
     private long nowSeconds = 1_800_000_000;
 
     @TempDir
@@ -277,6 +278,7 @@ class WrongRunsTest {
     void copyOfVersion1WithExpiredEntriesPassesItsAudit() {
         writeRuns(FormatVersion.V1);
         nowSeconds += 604_801;
+        memberCount = 1_000;
         writeRuns(FormatVersion.V1);
         try (StateDirectory directory = openDirectory()) {
             TaskStore store = directory.openTask(IDENTITY);
@@ -329,7 +331,9 @@ class WrongRunsTest {
 
     private void commitEntry(TaskStore store, WriteBuffer buffer) {
         byte[] key = {(byte) log.size()};
-        buffer.getWindowedSet("seen").add(key, key, nowSeconds);
+        IntStream.range(0, memberCount)
+                .forEach(index -> buffer.getWindowedSet("seen")
+                        .add(key, new byte[] {(byte) index, (byte) (index >> 8)}, nowSeconds));
         buffer.getKeyValueStore("totals").put(key, key);
         log.add(new CommittedRecord(
                 buffer.seal(new UUID(2, 2), 0, new InputProgress(new TreeMap<>(), 1000 * nowSeconds)), log.size()));
