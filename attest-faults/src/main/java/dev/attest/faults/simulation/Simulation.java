@@ -193,18 +193,14 @@ public final class Simulation {
         List<Long> stepCounts =
                 threads.stream().map(SimulatedThread::getStepCount).toList();
         long startMs = scheduler.getMonotonicMs();
-        List<Long> diskUsages = listDiskUsages();
+
         runFor(IDLE_PERIOD_MS);
         if (Math.max(lastControlChangeMs, lastApplyMs) > startMs - IDLE_DELAY_MS) {
             return false;
         }
         for (int index = 0; index < threads.size(); index++) {
             long stepCount = threads.get(index).getStepCount() - stepCounts.get(index);
-            if (stepCount > MAX_IDLE_STEP_COUNT && !listDiskUsages().equals(diskUsages)) {
-                // The last checkpoints and merges of many tasks are still running. They must end, and a later period
-                // counts.
-                return false;
-            }
+
             if (stepCount > MAX_IDLE_STEP_COUNT) {
                 failProperty(
                         "IdleWorkerSleeps",
@@ -212,12 +208,6 @@ public final class Simulation {
             }
         }
         return true;
-    }
-
-    private List<Long> listDiskUsages() {
-        return fleet.machines().stream()
-                .map(machine -> machine.getDisk().device().getUsedBytes())
-                .toList();
     }
 
     /** The backlog must keep shrinking, and be gone within {@link #BACKLOG_TIMEOUT_MS}. */

@@ -12,6 +12,9 @@ final class FilterAllocation {
     /** Filters grow only with this much to spare, so that a small change of demand does not reload them. */
     private static final double GROWTH_MARGIN = 1.03;
 
+    /** Until its runs change, a set ignores a smaller rise of its share, or each merge of any task would reload all filters. */
+    private static final double MIN_SHARE_GROWTH = 1.25;
+
     /** One word of a large run can exceed the rest of the set's share. */
     private static final int STEPS_PER_WORD = 8;
     /** A part of a later word saves too few reads to repay copying the filter at each step. */
@@ -26,7 +29,7 @@ final class FilterAllocation {
     private long usableBytes;
 
     private long allocatedBytes;
-    /** The memory that allows one more word in some run. */
+    /** The memory at which some run gets more words. */
     private double nextBytes = Double.POSITIVE_INFINITY;
 
     FilterAllocation(MemoryAccount memory) {
@@ -80,7 +83,9 @@ final class FilterAllocation {
             double loadedCount = run.getFilterWordCount();
             boolean needsReload = loadedCount > 0 && wordCounts[cheapest] >= loadedCount;
             if (byteCount * (needsReload ? GROWTH_MARGIN : 1) > limitBytes) {
-                nextBytes = byteCount * GROWTH_MARGIN;
+                nextBytes = Math.max(
+                        byteCount * GROWTH_MARGIN,
+                        Math.min(limitBytes * MIN_SHARE_GROWTH, usableBytes * GROWTH_MARGIN));
                 return;
             }
             allocatedBytes = byteCount;
