@@ -20,6 +20,11 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value);
 
+    /** Like {@link #append}, but need not wait for the replication of an earlier append, and so can overtake it. */
+    default CompletableFuture<Long> appendUnordered(TopicPartition partition, byte[] key, byte[] value) {
+        return append(partition, key, value);
+    }
+
     /** Like {@link #append}, for a record with {@code timestampMs}. */
     CompletableFuture<AppendResult> appendRecord(
             TopicPartition partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value);
@@ -60,6 +65,19 @@ public interface Log extends AutoCloseable {
 
     /** A hint that a fence of the session and an append to {@code changelog} can become urgent. It changes nothing. */
     default void prepareTakeover(TopicPartition changelog, UUID sessionId) {}
+
+    /**
+     * Returns the time since any broker last answered this process, or 0 unless an answer is due. It says nothing about
+     * the cause.
+     */
+    default long getSilenceMs() {
+        return 0;
+    }
+
+    /** Returns whether some broker has let a request wait for so long that it may be unreachable. */
+    default boolean hasSilentBroker() {
+        return false;
+    }
 
     /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);

@@ -36,7 +36,11 @@ public record ControlWriter(
     }
 
     private CompletableFuture<Long> appendValue(ControlRecord record, FeatureLevel level, byte @Nullable [] value) {
-        CompletableFuture<Long> offset = log.append(partition, ControlCodec.encodeKey(record, level), value);
+        byte[] key = ControlCodec.encodeKey(record, level);
+        // A claim has a new key, and its tombstone waits for the end of this append.
+        CompletableFuture<Long> offset = record instanceof ControlRecord.Claim && value != null
+                ? log.appendUnordered(partition, key, value)
+                : log.append(partition, key, value);
         onAppend.accept(record);
         return offset;
     }

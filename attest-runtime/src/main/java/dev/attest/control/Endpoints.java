@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,16 @@ public final class Endpoints {
             Comparator.comparing(WorkerId::processId).thenComparing(WorkerId::directoryId));
     private final Map<String, WorkerId> workersByFingerprint = new ConcurrentHashMap<>();
     private final Map<WorkerId, Integer> verdictCounts = new ConcurrentHashMap<>();
+    private final AtomicLong refutationCount = new AtomicLong();
     private volatile long changeOffset = -1;
 
     void applyRecord(Endpoint record, boolean isLive, long offset) {
         if (isLive) {
             workersByFingerprint.put(record.address().fingerprint(), record.worker());
             boolean wasDead = isReportedDead(record.worker());
+            if (record.status() == Endpoint.Status.LISTENING && hasStatus(record.worker(), Endpoint.Status.SUSPECTED)) {
+                refutationCount.incrementAndGet();
+            }
             Endpoint merged = records.merge(record.worker(), record, Endpoints::mergeRecords);
             if (!wasDead && merged.status() == Endpoint.Status.SILENT) {
                 verdictCounts.merge(record.worker(), 1, Integer::sum);
@@ -93,6 +98,11 @@ public final class Endpoints {
     /** Returns how often the process has been declared dead for its silence. */
     public int getVerdictCount(WorkerId worker) {
         return verdictCounts.getOrDefault(worker, 0);
+    }
+
+    /** Returns how many suspicions of any process were refuted before a verdict. */
+    public long getRefutationCount() {
+        return refutationCount.get();
     }
 
     public int getRecordCount() {

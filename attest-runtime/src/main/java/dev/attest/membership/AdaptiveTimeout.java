@@ -1,5 +1,6 @@
 package dev.attest.membership;
 
+import dev.attest.runtime.Loop;
 import dev.attest.runtime.WorkerSettings;
 
 /**
@@ -7,15 +8,18 @@ import dev.attest.runtime.WorkerSettings;
  * its code, and by one ping interval for each point that suspicions and wrong verdicts add to a {@link FailureScore}.
  */
 final class AdaptiveTimeout {
-    /** The ages, from the first claim, up to which pings do not count, and the timeout has one more interval. */
+    /** Pings start to count after this time with a claim and without a pause. */
     private static final long MIN_AGE_MS = 5_000;
 
+    /** The age, from the first claim, up to which the timeout has one more interval. */
     private static final long EXTENDED_AGE_MS = 60_000;
+
     private static final long HALF_LIFE_MS = 120_000;
 
     private final WorkerSettings settings;
     private final FailureScore score = new FailureScore(HALF_LIFE_MS, 0);
     private long firstClaimMs = Long.MAX_VALUE;
+    private long watchedFromMs = Long.MAX_VALUE;
     private long lastFailureMs = Long.MIN_VALUE / 2;
 
     AdaptiveTimeout(WorkerSettings settings) {
@@ -28,11 +32,17 @@ final class AdaptiveTimeout {
 
     void recordFirstClaim(long nowMs) {
         firstClaimMs = nowMs;
+        watchedFromMs = nowMs + MIN_AGE_MS;
     }
 
     /** Notes a pause or an isolation. One that no timeout would have covered makes the reports about it right. */
     void recordInterruption(long durationMs, long nowMs) {
         lastFailureMs = durationMs >= settings.getHeartbeatTimeoutMs() ? nowMs : lastFailureMs;
+        if (hasClaimed()
+                && nowMs < watchedFromMs
+                && durationMs >= Loop.MAX_DELAY_MS + settings.failureTimeoutMs() / 2) {
+            watchedFromMs = Math.min(nowMs + MIN_AGE_MS, firstClaimMs + EXTENDED_AGE_MS);
+        }
     }
 
     void recordReport(FailureScore.Failure failure, long nowMs) {
@@ -43,11 +53,10 @@ final class AdaptiveTimeout {
 
     /** Returns 0 while only heartbeats should decide. */
     long getTimeoutMs(long nowMs) {
-        long ageMs = hasClaimed() ? nowMs - firstClaimMs : 0;
-        if (ageMs < MIN_AGE_MS) {
+        if (nowMs < watchedFromMs) {
             return 0;
         }
-        long intervalCount = Math.round(score.getPoints(nowMs)) + (ageMs < EXTENDED_AGE_MS ? 1 : 0);
+        long intervalCount = Math.round(score.getPoints(nowMs)) + (nowMs - firstClaimMs < EXTENDED_AGE_MS ? 1 : 0);
         return settings.failureTimeoutMs() + intervalCount * settings.getPingIntervalMs();
     }
 }

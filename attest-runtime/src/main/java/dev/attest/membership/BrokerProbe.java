@@ -25,6 +25,8 @@ final class BrokerProbe {
     /** The requests per timeout of a witness. Any other worker sends one, because a broker failure stalls them all. */
     private static final int WITNESS_REQUEST_COUNT = 6;
 
+    private static final CompletableFuture<LogDescription> NO_DESCRIPTION = new CompletableFuture<>();
+
     private static final class Broker {
         @Nullable
         CompletableFuture<?> request;
@@ -33,6 +35,7 @@ final class BrokerProbe {
         TopicPartition partition;
 
         long unansweredSinceMs = Long.MAX_VALUE;
+        long sentMs;
         long answerMs = Long.MIN_VALUE / 2;
         long unreachableMs = Long.MIN_VALUE / 2;
     }
@@ -41,12 +44,18 @@ final class BrokerProbe {
     private final long timeoutMs;
     private final SortedMap<Integer, Broker> brokers = new TreeMap<>();
     private Reachability reachability = Reachability.UNKNOWN;
-    private CompletableFuture<LogDescription> description = new CompletableFuture<>();
-    private CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> directProbes = new CompletableFuture<>();
+    private CompletableFuture<LogDescription> description = NO_DESCRIPTION;
+    private CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> directProbes =
+            CompletableFuture.completedFuture(Map.of());
+    private Map<Integer, Supplier<CompletableFuture<?>>> lastDirectProbes = Map.of();
     private long descriptionMs = Long.MIN_VALUE / 2;
+    private long directProbesMs = Long.MIN_VALUE / 2;
 
     /** Whether the probed partitions are from a description of this stall. Else a failed broker's successor can answer. */
     private boolean areLeadersNew;
+
+    /** When the latest request with an answer was sent. A worker that is itself slow gets no answer to a later request. */
+    private long answeredRequestMs = Long.MIN_VALUE / 2;
 
     private long pollMs;
     private long requestMs = Long.MIN_VALUE / 2;
@@ -63,7 +72,10 @@ final class BrokerProbe {
      * @param isWitness whether this worker could take another's stalled task; only then does it list reachable brokers
      */
     Reachability poll(boolean isStalled, boolean isWitness, long nowMs) {
-        boolean isIdle = !isStalled && !isWitness && reachability.unreachable().isEmpty();
+        boolean isIdle = !isStalled
+                && !isWitness
+                && !context.log().hasSilentBroker()
+                && reachability.unreachable().isEmpty();
         // A pause of this process is not the brokers' silence.
         if (isIdle
                 || (nowMs - pollMs > timeoutMs / 2 && reachability.unreachable().isEmpty())) {
@@ -72,6 +84,8 @@ final class BrokerProbe {
         pollMs = nowMs;
         if (isIdle) {
             descriptionMs = Long.MIN_VALUE / 2;
+            directProbesMs = descriptionMs;
+            description = NO_DESCRIPTION;
             return Reachability.UNKNOWN;
         }
         List<Integer> reachable = new ArrayList<>();
@@ -81,12 +95,15 @@ final class BrokerProbe {
                 if (!broker.request.isCompletedExceptionally()) {
                     broker.unansweredSinceMs = Long.MAX_VALUE;
                     broker.answerMs = nowMs;
+                    answeredRequestMs = Math.max(answeredRequestMs, broker.sentMs);
                 }
                 broker.request = null;
             }
+        });
+        brokers.forEach((id, broker) -> {
             // Workers notice the failure and the return of a broker at different times. The two margins keep one worker
             // from calling it reachable while another calls it unreachable.
-            if (broker.unansweredSinceMs <= nowMs - timeoutMs) {
+            if (broker.unansweredSinceMs <= Math.min(nowMs - timeoutMs, answeredRequestMs - timeoutMs / 2)) {
                 broker.unreachableMs = nowMs;
                 unreachable.add(id);
             } else if (isWitness
@@ -100,22 +117,31 @@ final class BrokerProbe {
             LOGGER.warn("Brokers {} have not answered this worker for {} ms", unreachable, timeoutMs);
         }
         reachability = new Reachability(reachable, unreachable);
+        boolean isLate =
+                brokers.values().stream().anyMatch(broker -> broker.unansweredSinceMs <= nowMs - timeoutMs / 3);
+        requestMetadata(isWitness || isLate, nowMs);
         if (hasNewDescription() != areLeadersNew
-                || nowMs - requestMs >= timeoutMs / (isWitness ? WITNESS_REQUEST_COUNT : 1)) {
+                || nowMs - requestMs
+                        >= timeoutMs / (isWitness ? WITNESS_REQUEST_COUNT : isLate && unreachable.isEmpty() ? 2 : 1)) {
             sendRequests(nowMs);
         }
         return reachability;
     }
 
-    /** The worker's own description can be too old to name the leaders, but serves until a new one has arrived. */
-    private LogDescription pollDescription(long nowMs) {
-        if (nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
-            descriptionMs = nowMs;
+    /** A description is large, and an overload stalls all workers, so an owner asks for one only when a probe is late. */
+    private void requestMetadata(boolean needsDescription, long nowMs) {
+        if (nowMs - directProbesMs
+                >= (directProbes.isCompletedExceptionally()
+                        ? timeoutMs
+                        : context.settings().progressTimeoutMs())) {
+            directProbesMs = nowMs;
             directProbes = context.log().createBrokerProbes();
+        }
+        if (needsDescription && nowMs - descriptionMs >= context.settings().progressTimeoutMs()) {
+            descriptionMs = nowMs;
             description = context.scheduling()
                     .watch(context.log().describeTopics(context.topics().listAll()));
         }
-        return hasNewDescription() ? description.join() : context.description().get();
     }
 
     private boolean hasNewDescription() {
@@ -125,7 +151,9 @@ final class BrokerProbe {
     private void sendRequests(long nowMs) {
         requestMs = nowMs;
         SortedMap<Integer, TopicPartition> partitionsByLeader = new TreeMap<>();
-        LogDescription current = pollDescription(nowMs);
+        // The worker's own description can be too old to name the leaders, but serves until a new one has arrived.
+        LogDescription current =
+                hasNewDescription() ? description.join() : context.description().get();
         areLeadersNew = hasNewDescription() && current.equals(description.join());
         current.topics().forEach((name, topic) -> {
             for (int partition = 0; partition < topic.getPartitionCount(); partition++) {
@@ -135,8 +163,11 @@ final class BrokerProbe {
                 }
             }
         });
-        SortedMap<Integer, Supplier<CompletableFuture<?>>> probes =
-                new TreeMap<>(directProbes.exceptionally(failure -> Map.of()).getNow(Map.of()));
+        // A broker that dropped out during a refresh would seem to be reachable again.
+        if (directProbes.isDone() && !directProbes.isCompletedExceptionally()) {
+            lastDirectProbes = directProbes.join();
+        }
+        SortedMap<Integer, Supplier<CompletableFuture<?>>> probes = new TreeMap<>(lastDirectProbes);
         partitionsByLeader.forEach(
                 (id, partition) -> probes.put(id, () -> context.log().getOffsets(partition)));
         brokers.keySet().retainAll(probes.keySet());
@@ -151,6 +182,7 @@ final class BrokerProbe {
             }
             if (broker.request == null) {
                 broker.unansweredSinceMs = Math.min(broker.unansweredSinceMs, nowMs);
+                broker.sentMs = nowMs;
                 broker.request = context.scheduling().watch(probe.get());
             }
         });

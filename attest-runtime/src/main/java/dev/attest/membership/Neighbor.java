@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Half a timeout without a ping raises a suspicion, which a worker that reaches Kafka refutes. The verdict follows
  * only after this watcher has read its suspicion back, and counts only if no refutation precedes it in the log. So
- * neither lost pings nor a slow broker cause one.
+ * neither lost pings nor a slow broker cause one. The time for which a worker is cut off from Kafka counts as silence.
  */
 final class Neighbor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Neighbor.class);
@@ -35,7 +35,7 @@ final class Neighbor implements AutoCloseable {
 
     private @Nullable Endpoint suspicion;
     private long suspectedMs;
-    private long verdictMs;
+    private long readBackMs;
 
     Neighbor(WorkerId id, long pingIntervalMs, DeadClaimRemover remover, MembershipContext context) {
         this.remover = remover;
@@ -68,19 +68,15 @@ final class Neighbor implements AutoCloseable {
         return watch.getSilenceMs();
     }
 
-    /**
-     * Appends the report that is due.
-     *
-     * @param observedMs the time since the last pause of this process
-     * @param isolatedMs the time for which all of several neighbors have been silent, or 0
-     */
-    void poll(long observedMs, long isolatedMs) {
+    /** Appends the report that is due. */
+    void poll(WatcherHealth health) {
         PeerWatch.State state = watch.getState();
         connectedMs = state == PeerWatch.State.CONNECTED ? scheduling.getNowMs() : connectedMs;
         Endpoints endpoints = context.control().getEndpoints();
         Endpoint record = endpoints.findRecord(id);
         if (suspicion != null && record != null && record.status() == Endpoint.Status.SILENT) {
             suspicion = null;
+            remover.startRemovals(id);
         }
         if (pingIntervalMs == context.settings().getPingIntervalMs()) {
             remover.prepareRemovals(id, scheduling.getNowMs());
@@ -92,17 +88,18 @@ final class Neighbor implements AutoCloseable {
             reconciler.append(record.withStatus(Endpoint.Status.ENDED));
             remover.startRemovals(id);
         } else if (state == PeerWatch.State.CONNECTED && record.timeoutMs() > 0) {
-            reportSilence(record, observedMs, isolatedMs);
+            long silenceMs = watch.getSilenceMs() + (health.isLogReachable() ? watch.getIsolationMs() : 0);
+            reportSilence(record, silenceMs, health);
         }
     }
 
-    private void reportSilence(Endpoint record, long observedMs, long isolatedMs) {
+    private void reportSilence(Endpoint record, long silenceMs, WatcherHealth health) {
+        long isolatedMs = health.isolatedMs();
         long nowMs = scheduling.getNowMs();
         long extensionMs = 3 * (pingIntervalMs - context.settings().getPingIntervalMs());
         long minTimeoutMs = context.settings().failureTimeoutMs() + extensionMs;
         long timeoutMs = Math.max(record.timeoutMs() + extensionMs, minTimeoutMs);
-        long silenceMs = watch.getSilenceMs();
-        long silentSinceMs = nowMs - Math.min(silenceMs, observedMs);
+        long silentSinceMs = nowMs - Math.min(silenceMs, health.observedMs());
         if (silenceMs < minTimeoutMs / 2) {
             isSilenceExplained = false;
             suspicion = null;
@@ -110,7 +107,7 @@ final class Neighbor implements AutoCloseable {
         if (isSilenceExplained || !scheduling.hasReached(silentSinceMs + timeoutMs / 2)) {
             return;
         }
-        if (suspicion != null && suspicion.incarnation() != record.incarnation()) {
+        if (suspicion == null ? health.overload() >= 2 : suspicion.incarnation() != record.incarnation()) {
             isSilenceExplained = true;
         } else if (suspicion == null) {
             if (extensionMs > 0 && isolatedMs >= context.settings().failureTimeoutMs() / 2) {
@@ -120,21 +117,27 @@ final class Neighbor implements AutoCloseable {
             }
             suspicion = record.withStatus(Endpoint.Status.SUSPECTED);
             suspectedMs = nowMs;
-            verdictMs = Long.MAX_VALUE;
+            readBackMs = Long.MAX_VALUE;
             reconciler.append(suspicion);
         } else if (record.status() != Endpoint.Status.SUSPECTED) {
             // The append has failed.
             suspicion = null;
         } else {
             // The refutation needs about as long as the suspicion did.
-            verdictMs = Math.min(verdictMs, nowMs + Math.max(timeoutMs / 3, nowMs - suspectedMs));
+            readBackMs = Math.min(readBackMs, nowMs);
+            long appendMs = readBackMs - suspectedMs;
+            long verdictMs = readBackMs + Math.max(timeoutMs / 3, appendMs);
             // Neighbors that fall silent together point to this worker's own network.
             boolean hasHeardAnother = isolatedMs < silenceMs - pingIntervalMs * 3 / 2;
-            if (scheduling.hasReached(Math.max(verdictMs, silentSinceMs + timeoutMs)) && hasHeardAnother) {
+            if (scheduling.hasReached(Math.max(verdictMs, silentSinceMs + timeoutMs))
+                    && hasHeardAnother
+                    && health.overload() < 1) {
                 reconciler.append(suspicion.withStatus(Endpoint.Status.SILENT));
-                // A refutation would have been read by now. One that still overtakes the verdict costs a session.
-                remover.startRemovals(id);
-                LOGGER.info("Worker {} has sent no ping for {} ms, and has not refuted the suspicion", id, silenceMs);
+                // A refutation can still overtake the verdict, and this fence would then cost a session.
+                if (nowMs - readBackMs >= 2 * appendMs) {
+                    remover.startRemovals(id);
+                }
+                LOGGER.info("Worker {} has been silent for {} ms, and has not refuted the suspicion", id, silenceMs);
             }
         }
     }

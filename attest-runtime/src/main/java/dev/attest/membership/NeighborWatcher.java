@@ -21,9 +21,17 @@ final class NeighborWatcher {
     /** Keeps the handshakes with new neighbors out of the failover that a change of the ring often starts. */
     private static final long SELECTION_DELAY_MS = 500;
 
+    /** An overload is this many recently refuted suspicions, and one more for every 100 workers. */
+    private static final int OVERLOAD_REFUTATION_COUNT = 4;
+
+    private static final double REFUTATION_HALF_LIFE_MS = 10_000;
+
     private final MembershipContext context;
     private final DeadClaimRemover remover;
+    private final IsolationDetector isolation;
     private final List<Neighbor> neighbors = new ArrayList<>();
+    private long refutationCount = Long.MAX_VALUE;
+    private double recentRefutationCount;
     private long selectedOffset = -1;
     private long selectionMs = Long.MAX_VALUE;
     private long pollMs = Long.MAX_VALUE / 2;
@@ -32,9 +40,11 @@ final class NeighborWatcher {
     NeighborWatcher(MembershipContext context) {
         this.context = context;
         remover = new DeadClaimRemover(context);
+        isolation = new IsolationDetector(context);
+        context.peers().setIsolationSource(isolation::pollIsolationMs);
     }
 
-    /** Appends the reports that are due, and returns for how long this worker has been paused or has heard nobody. */
+    /** Appends the reports that are due, and returns for how long this worker has been paused, or has heard no worker or no broker. */
     long poll() {
         long nowMs = context.scheduling().getNowMs();
         long pingIntervalMs = context.settings().getPingIntervalMs();
@@ -49,12 +59,24 @@ final class NeighborWatcher {
                 minSilenceMs = connectedCount++ == 0 ? silenceMs : Math.min(minSilenceMs, silenceMs);
             }
         }
-        for (Neighbor neighbor : neighbors) {
-            neighbor.poll(nowMs - pauseEndMs, connectedCount > 1 ? minSilenceMs : 0);
-        }
+        long isolationMs = isolation.pollIsolationMs();
+        WatcherHealth health = new WatcherHealth(
+                nowMs - pauseEndMs,
+                connectedCount > 1 ? minSilenceMs : 0,
+                !isolation.wasRecentlyIsolated(),
+                updateOverload(Math.max(0, gapMs)));
+        neighbors.forEach(neighbor -> neighbor.poll(health));
         remover.pollRemovals();
         selectNeighborsIfDue(nowMs);
-        return Math.max(gapMs, minSilenceMs);
+        return Math.max(gapMs, Math.max(minSilenceMs, isolationMs));
+    }
+
+    private double updateOverload(long elapsedMs) {
+        Endpoints endpoints = context.control().getEndpoints();
+        recentRefutationCount *= StrictMath.pow(0.5, elapsedMs / REFUTATION_HALF_LIFE_MS);
+        recentRefutationCount += (double) Math.max(0, endpoints.getRefutationCount() - refutationCount);
+        refutationCount = endpoints.getRefutationCount();
+        return recentRefutationCount / (OVERLOAD_REFUTATION_COUNT + endpoints.getRecordCount() / 100.0);
     }
 
     private void selectNeighborsIfDue(long nowMs) {

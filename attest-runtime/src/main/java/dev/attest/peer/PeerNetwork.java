@@ -3,6 +3,7 @@ package dev.attest.peer;
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.WorkerId;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** One process's authenticated connections to other workers. Thread-safe, and no method blocks. */
 public interface PeerNetwork extends AutoCloseable {
@@ -47,6 +48,9 @@ public interface PeerNetwork extends AutoCloseable {
 
     void registerHandler(PeerService service, PeerHandler handler);
 
+    /** Sets what each ping reports as {@link PeerWatch#getIsolationMs}. Network threads call {@code source}. */
+    default void setIsolationSource(LongSupplier source) {}
+
     /**
      * Sends an idempotent {@code request}, and completes on a network thread with the response or a {@link
      * PeerException}. Concurrent requests are not ordered.
@@ -59,7 +63,7 @@ public interface PeerNetwork extends AutoCloseable {
      * Keeps one connection to {@code target} until the watch is closed, and reconnects when it is lost.
      *
      * @param pingIntervalMs how often the target's network thread sends a ping, or 0 for no traffic at all
-     * @param onChange called on a network thread after each change of {@link PeerWatch#getState}
+     * @param onChange called on a network thread after each change of {@link PeerWatch#getState} or {@link PeerWatch#getIsolationMs}
      */
     PeerWatch watchWorker(WorkerId target, long pingIntervalMs, Runnable onChange);
 

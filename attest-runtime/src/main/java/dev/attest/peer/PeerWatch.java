@@ -21,6 +21,11 @@ public interface PeerWatch extends AutoCloseable {
         return 0;
     }
 
+    /** Returns for how long the process had been cut off from Kafka at its last ping, or 0. */
+    default long getIsolationMs() {
+        return 0;
+    }
+
     @Override
     default void close() {}
 }

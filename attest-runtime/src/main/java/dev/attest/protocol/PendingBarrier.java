@@ -19,7 +19,9 @@ public final class PendingBarrier {
         barrier = new Barrier(nonce, claim.getClaim().getClaimOffset());
         append = changelog
                 .scheduling()
-                .watch(changelog.log().append(changelog.partition(), barrier.encodeKey(), barrier.encodeValue()));
+                .watch(changelog
+                        .log()
+                        .appendUnordered(changelog.partition(), barrier.encodeKey(), barrier.encodeValue()));
     }
 
     /** Returns the record that the reader must watch for. */

@@ -98,6 +98,8 @@ final class ProgressWatch {
             long durationMs = Math.max(
                     blocker.durationMs(),
                     nowMs - pendingSinceMs - context.settings().commitIntervalMs());
+            // The next cause continues this stall.
+            pendingSinceMs = Math.min(pendingSinceMs, nowMs - durationMs);
             Stall latest = blocker.withDuration(durationMs);
             stall = durationMs >= MIN_STALL_MS || latest.isSignificant() ? latest : null;
         }

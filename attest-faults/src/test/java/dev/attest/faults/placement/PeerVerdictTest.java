@@ -68,10 +68,12 @@ class PeerVerdictTest {
         assertThat(application.endpointStatuses)
                 .contains(Status.SUSPECTED)
                 .doesNotContain(Status.SILENT)
+                .as("each suspicion, its refutation, and one decay of the first worker's timeout")
+                .hasSizeLessThanOrEqualTo(2 * (4 + workers.size()) + 1)
                 .filteredOn(Status.SUSPECTED::equals)
                 .as("at most four for one worker, and then one per worker")
                 .hasSizeLessThanOrEqualTo(4 + workers.size());
-        assertThat(application.placementCount).isZero();
+        assertThat(application.placementCount + application.fenceCount).isZero();
     }
 
     @ParameterizedTest
@@ -84,7 +86,7 @@ class PeerVerdictTest {
         application.scheduler.runFor(1_000 + 1_000L * seed);
         control.endOutage();
         application.scheduler.runFor(20_000);
-        assertThat(application.placementCount).isZero();
+        assertThat(application.placementCount + application.fenceCount).isZero();
     }
 
     @ParameterizedTest
@@ -139,10 +141,63 @@ class PeerVerdictTest {
         ModelApplication application = ModelApplication.startWithPeers(seed, 24, 3, 1);
         ModelWorker worker = application.startWorker();
         application.waitUntil(() -> !application.listTasks(worker).isEmpty());
-        for (long pauseMs : List.of(700L, 280L, 280L, 280L)) {
-            pauseWorker(application, worker, pauseMs);
+        // Each pause is a timeout, less the interval of its heartbeats or pings and 10 ms for their latency.
+        pauseWorker(application, worker, 1_000 - 200 - 10);
+        application.scheduler.runFor(100 + application.scheduler.getRandom().nextInt(25_000));
+        assertThat(worker.control.getEndpoints().findRecord(worker.id).timeoutMs())
+                .isEqualTo(350);
+        for (long timeoutMs = 350; timeoutMs <= 550; timeoutMs += 50) {
+            pauseWorker(application, worker, timeoutMs - 50 - 10);
         }
-        assertThat(application.endpointStatuses).doesNotContain(Status.SILENT);
+        assertThat(application.endpointStatuses).contains(Status.SUSPECTED).doesNotContain(Status.SILENT);
+        assertThat(application.fenceCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void pauseJustBelowTheTimeoutMovesNothing(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 6, 1);
+        for (ModelWorker worker : application.listLiveWorkers()) {
+            pauseWorker(application, worker, 300 - 50 - 10);
+        }
+        assertThat(application.endpointStatuses).contains(Status.SUSPECTED).doesNotContain(Status.SILENT);
+        assertThat(application.placementCount + application.fenceCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void pingsDoNotCountWhileANewWorkerKeepsPausing(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 3, 1);
+        ModelWorker worker = application.startWorker();
+        application.waitUntil(() -> !application.listTasks(worker).isEmpty());
+        for (int round = 0; round < 10; round++) {
+            application.scheduler.runFor(3_000);
+            worker.setPaused(true);
+            application.scheduler.schedule(500, () -> worker.setPaused(false));
+        }
+        application.scheduler.runFor(6_000);
+        assertThat(application.endpointStatuses).containsOnly(Status.LISTENING);
+        worker.cutPower();
+        assertThat(application.waitUntilReplaced(worker)).isLessThanOrEqualTo(400);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void onlyHeartbeatsGiveVerdictsWhileManySuspicionsAreNeedless(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 12, 1);
+        List<ModelWorker> workers = application.listLiveWorkers();
+        for (int index = 0; index < workers.size(); index++) {
+            workers.get(index).setPaused(true);
+            application.scheduler.runFor(index < 6 ? 240 : 700);
+            workers.get(index).setPaused(false);
+            application.scheduler.runFor(300);
+        }
+        assertThat(application.endpointStatuses).contains(Status.SUSPECTED).doesNotContain(Status.SILENT);
+        assertThat(application.placementCount + application.fenceCount).isZero();
+
+        application.scheduler.runFor(15_000);
+        workers.get(0).cutPower();
+        assertThat(application.waitUntilReplaced(workers.get(0))).isLessThanOrEqualTo(400);
     }
 
     @Test

@@ -51,7 +51,10 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     private final ProducerQuota quota;
     private final RequestLoop.Policy policy;
     private final AtomicLong sendTimeMs = new AtomicLong(Long.MIN_VALUE);
+    private volatile CompletableFuture<?> lastOrderedAppend = CompletableFuture.completedFuture(null);
+    private volatile boolean usesSecondConnection;
 
+    /** Uses the connections with {@code connectionIndex} and with the next index. */
     Appender(RequestLoop loop, String topic, int connectionIndex, ProducerQuota quota) {
         this.quota = quota;
         this.loop = loop;
@@ -59,10 +62,11 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
         policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ false);
     }
 
-    /** Sends a request without effect on the connection that an append to {@code partition} would use. */
+    /** Sends a request without effect on each connection that an append to {@code partition} could use. */
     void openConnection(int partition) {
-        var unused = loop.execute(
-                new Route.Leader(new TopicPartition(topic, partition)), policy, new ApiVersionsRequest.Builder());
+        for (RequestLoop.Policy connection : List.of(policy, getSecondPolicy())) {
+            var unused = loop.execute(createRoute(partition), connection, new ApiVersionsRequest.Builder());
+        }
     }
 
     CompletableFuture<Long> append(int partition, byte @Nullable [] key, byte @Nullable [] value) {
@@ -71,9 +75,39 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
 
     CompletableFuture<AppendResult> append(
             int partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
+        CompletableFuture<AppendResult> result = send(policy, partition, timestampMs, key, value);
+        lastOrderedAppend = result;
+        return result;
+    }
+
+    /** Joins the request that lingers, if any, and else avoids the connection with a request in flight. */
+    CompletableFuture<Long> appendUnordered(int partition, byte[] key, byte[] value) {
+        if (BrokerConnections.getNowMs() >= sendTimeMs.get()) {
+            usesSecondConnection = !lastOrderedAppend.isDone();
+        }
+        return usesSecondConnection
+                ? send(getSecondPolicy(), partition, System.currentTimeMillis(), key, value)
+                        .thenApply(AppendResult::offset)
+                : append(partition, key, value);
+    }
+
+    private RequestLoop.Policy getSecondPolicy() {
+        return policy.withConnection(policy.connectionIndex() + 1);
+    }
+
+    private Route createRoute(int partition) {
+        return new Route.Leader(new TopicPartition(topic, partition));
+    }
+
+    private CompletableFuture<AppendResult> send(
+            RequestLoop.Policy connection,
+            int partition,
+            long timestampMs,
+            byte @Nullable [] key,
+            byte @Nullable [] value) {
         return loop.call(
-                new Route.Leader(new TopicPartition(topic, partition)),
-                policy,
+                createRoute(partition),
+                connection,
                 this,
                 new Append(
                         partition,

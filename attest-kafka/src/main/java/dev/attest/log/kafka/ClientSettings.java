@@ -1,7 +1,9 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.LogReader;
+import dev.attest.log.SilenceTimer;
 import dev.attest.log.Traffic;
+import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.TrafficCounter;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +38,7 @@ final class ClientSettings {
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
 
     private final KafkaConfig config;
+    private final SilenceTimer silence = new SilenceTimer(BrokerConnections.getNowMs());
     private final Map<String, TrafficCounter> counters = new HashMap<>();
 
     ClientSettings(KafkaConfig config) {
@@ -54,6 +57,11 @@ final class ClientSettings {
         Map<String, Traffic> traffic = new TreeMap<>();
         counters.forEach((role, counter) -> traffic.put(role, counter.getTraffic()));
         return traffic;
+    }
+
+    /** Returns the timer that every client with these settings updates. */
+    SilenceTimer getSilenceTimer() {
+        return silence;
     }
 
     /** Returns the admin settings for a request loop. */
@@ -147,6 +155,7 @@ final class ClientSettings {
         settings.putAll(defaults);
         settings.putAll(overrides);
         settings.putAll(required);
+        settings.put(BrokerConnections.SILENCE_TIMER, silence);
         settings.put(TrafficCounter.SETTING, Objects.requireNonNull(counters.get(role)));
         settings.put("client.id", settings.get("client.id") + "-" + role + "-" + CLIENT_COUNT.incrementAndGet());
         return settings;

@@ -139,6 +139,13 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Long> appendUnordered(TopicPartition partition, byte[] key, byte[] value) {
+        return Futures.translateFailure(
+                "append to " + partition,
+                () -> getAppender(partition.topic()).appendUnordered(partition.partition(), key, value));
+    }
+
+    @Override
     public CompletableFuture<AppendResult> appendRecord(
             TopicPartition partition, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
         return Futures.translateFailure(
@@ -223,11 +230,23 @@ public final class KafkaLog implements Log {
 
     @Override
     public void prepareTakeover(TopicPartition changelog, UUID sessionId) {
-        getAppender(changelog.topic()).openConnection(changelog.partition());
+        Stream.of(topics.getControl(), changelog)
+                .distinct()
+                .forEach(partition -> getAppender(partition.topic()).openConnection(partition.partition()));
         var unused = getOffsets(changelog);
         fenceWarmUp.describeSession(SessionIds.listProducerIds(sessionId).stream()
                 .map(topics::getTransactionalId)
                 .toList());
+    }
+
+    @Override
+    public long getSilenceMs() {
+        return settings.getSilenceTimer().getSilenceMs(BrokerConnections.getNowMs());
+    }
+
+    @Override
+    public boolean hasSilentBroker() {
+        return settings.getSilenceTimer().hasSilentBroker(BrokerConnections.getNowMs());
     }
 
     @Override
@@ -395,7 +414,7 @@ public final class KafkaLog implements Log {
     }
 
     private synchronized Appender getAppender(String topic) {
-        int connectionIndex = appenders.size() + 1;
+        int connectionIndex = 2 * appenders.size() + 1;
         return appenders.computeIfAbsent(topic, unused -> new Appender(getAppendLoop(), topic, connectionIndex, quota));
     }
 

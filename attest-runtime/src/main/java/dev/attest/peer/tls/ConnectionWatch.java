@@ -11,7 +11,6 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +36,7 @@ final class ConnectionWatch implements PeerWatch {
     private final SocketSet sockets = new SocketSet(1);
     private volatile State state = State.UNKNOWN;
     private volatile long lastPingMs;
+    private volatile long isolationMs;
     private volatile boolean isClosed;
 
     ConnectionWatch(WorkerId target, long pingIntervalMs, Runnable onChange) {
@@ -44,7 +44,7 @@ final class ConnectionWatch implements PeerWatch {
         this.onChange = onChange;
         measuresSilence = pingIntervalMs > 0;
         long intervalMs = Math.min(measuresSilence ? pingIntervalMs : Long.MAX_VALUE, PeerServer.MAX_PING_INTERVAL_MS);
-        request = ByteBuffer.allocate(Integer.BYTES).putInt((int) intervalMs).array();
+        request = Frame.encodeDuration(intervalMs);
     }
 
     /** Connects and reconnects until the watch is closed. */
@@ -67,9 +67,13 @@ final class ConnectionWatch implements PeerWatch {
         try (Socket socket = createSocket(READ_TIMEOUT_MS)) {
             PeerConnection connection = PeerConnection.connectToServer(context.tls(), socket, server);
             connection.writeFrame(Frame.WATCH, request);
-            while (connection.readFrame(0) != null) {
+            for (Frame ping; (ping = connection.readFrame(Integer.BYTES)) != null; ) {
                 lastPingMs = Clock.SYSTEM.getMonotonicMs();
+                isolationMs = Frame.decodeDuration(ping.payload());
                 setState(State.CONNECTED);
+                if (isolationMs > 0) {
+                    onChange.run();
+                }
             }
             if (state == State.CONNECTED && (refusesConnections(server) || hasOtherKey(context, server))) {
                 setState(State.ENDED);
@@ -132,6 +136,11 @@ final class ConnectionWatch implements PeerWatch {
         return measuresSilence && state == State.CONNECTED
                 ? Math.max(0, Clock.SYSTEM.getMonotonicMs() - lastPingMs)
                 : 0;
+    }
+
+    @Override
+    public long getIsolationMs() {
+        return isolationMs;
     }
 
     boolean isClosed() {

@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,9 @@ record Frame(int type, byte[] payload) {
     /** The last frame of a client. Its payload is the ping interval in milliseconds, in four bytes. */
     static final int WATCH = 128;
 
+    /** Its payload is empty, or the milliseconds for which its sender has been cut off from Kafka, in four bytes. */
     static final int PING = 129;
+
     static final int RESPONSE = 130;
 
     /** Its payload is a message in UTF-8. */
@@ -41,6 +44,19 @@ record Frame(int type, byte[] payload) {
         byte[] payload = new byte[length];
         input.readFully(payload);
         return new Frame(type, payload);
+    }
+
+    static byte[] encodeDuration(long durationMs) {
+        return ByteBuffer.allocate(Integer.BYTES)
+                .putInt((int) Math.min(Integer.MAX_VALUE, durationMs))
+                .array();
+    }
+
+    /** Returns 0 unless {@code payload} holds a duration. */
+    static int decodeDuration(byte[] payload) {
+        return payload.length == Integer.BYTES
+                ? Math.max(0, ByteBuffer.wrap(payload).getInt())
+                : 0;
     }
 
     void writeTo(DataOutputStream output) throws IOException {

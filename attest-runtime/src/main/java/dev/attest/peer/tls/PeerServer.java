@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +33,15 @@ final class PeerServer {
 
     private final PeerContext context;
     private final Map<Integer, PeerHandler> handlers;
+    private final LongSupplier isolationSource;
     private final SocketSet handshakes = new SocketSet(MAX_HANDSHAKE_COUNT);
     private final SocketSet clients = new SocketSet(MAX_CONNECTION_COUNT);
     private final SocketSet watchers = new SocketSet(MAX_CONNECTION_COUNT);
     private final List<SocketSet> socketSets = List.of(handshakes, clients, watchers);
     private final AtomicInteger failureCount = new AtomicInteger();
 
-    PeerServer(PeerContext context, Map<Integer, PeerHandler> handlers) {
+    PeerServer(PeerContext context, Map<Integer, PeerHandler> handlers, LongSupplier isolationSource) {
+        this.isolationSource = isolationSource;
         this.context = context;
         this.handlers = handlers;
     }
@@ -130,8 +132,7 @@ final class PeerServer {
     }
 
     private void sendPings(PeerConnection connection, byte[] request) throws IOException, InterruptedException {
-        int intervalMs =
-                request.length == Integer.BYTES ? ByteBuffer.wrap(request).getInt() : 0;
+        int intervalMs = Frame.decodeDuration(request);
         if (intervalMs <= 0 || intervalMs > MAX_PING_INTERVAL_MS) {
             throw new ProtocolException(
                     "watch has ping interval " + intervalMs + "; expected 1 to " + MAX_PING_INTERVAL_MS);
@@ -139,7 +140,8 @@ final class PeerServer {
         clients.remove(connection.getSocket());
         watchers.add(connection.getSocket());
         while (context.directory().findWorker(connection.getFingerprint()) != null) {
-            connection.writeFrame(Frame.PING, new byte[0]);
+            long isolationMs = isolationSource.getAsLong();
+            connection.writeFrame(Frame.PING, isolationMs == 0 ? new byte[0] : Frame.encodeDuration(isolationMs));
             Thread.sleep(intervalMs);
         }
     }

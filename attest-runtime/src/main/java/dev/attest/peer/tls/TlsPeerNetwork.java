@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class TlsPeerNetwork implements PeerNetwork {
     private final Set<ConnectionWatch> watches = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<PeerContext> started = new CompletableFuture<>();
     private final CompletableFuture<PeerClient> client = started.thenApply(PeerClient::new);
+    private volatile LongSupplier isolationSource = () -> 0;
 
     private TlsPeerNetwork(PeerPort port) {
         this.port = port;
@@ -88,7 +90,8 @@ public final class TlsPeerNetwork implements PeerNetwork {
                 key.createContext(fingerprint -> directory.findWorker(fingerprint) != null), directory, threads);
         port.bindListener();
         PeerEndpoint endpoint = port.createEndpoint(key.getFingerprint());
-        threads.execute(() -> new PeerServer(context, handlers).acceptConnections(port.listener()));
+        threads.execute(() -> new PeerServer(context, handlers, () -> isolationSource.getAsLong())
+                .acceptConnections(port.listener()));
         started.complete(context);
         LOGGER.info("Accepting peer connections at {}", endpoint.formatAddress());
         return endpoint;
@@ -97,6 +100,11 @@ public final class TlsPeerNetwork implements PeerNetwork {
     @Override
     public void registerHandler(PeerService service, PeerHandler handler) {
         handlers.put(service.getId(), handler);
+    }
+
+    @Override
+    public void setIsolationSource(LongSupplier source) {
+        isolationSource = source;
     }
 
     @Override

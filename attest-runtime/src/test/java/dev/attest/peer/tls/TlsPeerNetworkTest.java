@@ -239,6 +239,17 @@ class TlsPeerNetworkTest {
     }
 
     @Test
+    void pingsReportIsolationFromKafka() {
+        PeerWatch watch = client.network().watchWorker(server.id(), 10, () -> {});
+        server.network().setIsolationSource(() -> 250);
+        waitUntil(() -> watch.getIsolationMs() == 250);
+        server.network().setIsolationSource(() -> 0);
+        waitUntil(() -> watch.getIsolationMs() == 0);
+
+        assertThat(watch.getState()).isEqualTo(State.CONNECTED);
+    }
+
+    @Test
     void closedNetworkHasEnded() {
         PeerWatch watch = client.network().watchWorker(server.id(), 0, () -> {});
         waitUntil(() -> watch.getState() == State.CONNECTED);

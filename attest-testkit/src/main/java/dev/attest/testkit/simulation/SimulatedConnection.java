@@ -1,6 +1,7 @@
 package dev.attest.testkit.simulation;
 
 import dev.attest.log.LogException;
+import dev.attest.log.SilenceTimer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ public final class SimulatedConnection {
     }
 
     private final Scheduler scheduler;
+    private final SilenceTimer silence;
     private final Queue<Runnable> pausedActions = new ArrayDeque<>();
     private Predicate<Route> isRouteDown = route -> false;
     private long maxLatencyMs = 2;
@@ -43,6 +45,7 @@ public final class SimulatedConnection {
 
     SimulatedConnection(Scheduler scheduler) {
         this.scheduler = scheduler;
+        silence = new SilenceTimer(scheduler.getMonotonicMs());
     }
 
     /** Sets the longest one-way delay of a message. */
@@ -93,6 +96,10 @@ public final class SimulatedConnection {
         return !isPaused && !isOutboundBlocked && !isInboundBlocked && !isRouteDown.test(route);
     }
 
+    long getSilenceMs() {
+        return silence.getSilenceMs(scheduler.getMonotonicMs());
+    }
+
     long getMaxLatencyMs() {
         return maxLatencyMs;
     }
@@ -138,6 +145,9 @@ public final class SimulatedConnection {
             if (result.isDone() || isKilled) {
                 return;
             }
+            if (waitQueue == null) {
+                silence.expectResponse(scheduler.getMonotonicMs());
+            }
             if (scheduler.getMonotonicMs() - startMs > timeoutMs) {
                 result.completeExceptionally(new LogException("no reply within " + timeoutMs + " ms", null));
             } else if (isOutboundBlocked || isRouteDown.test(route) || scheduler.drawChance(lossProbability)) {
@@ -163,10 +173,17 @@ public final class SimulatedConnection {
             } else if (isInboundBlocked || isRouteDown.test(route) || scheduler.drawChance(lossProbability)) {
                 scheduleInClient(REQUEST_TIMEOUT_MS, this::sendRequest);
             } else if (reply == null) {
-                scheduleInClient(RETRY_BACKOFF_MS, this::sendRequest);
+                sendReply(RETRY_BACKOFF_MS, this::sendRequest);
             } else {
-                scheduleInClient(drawLatencyMs(), reply);
+                sendReply(drawLatencyMs(), reply);
             }
+        }
+
+        private void sendReply(long delayMs, Runnable reply) {
+            scheduleInClient(delayMs, () -> {
+                silence.recordResponse(scheduler.getMonotonicMs());
+                reply.run();
+            });
         }
 
         private @Nullable Runnable computeReply() {

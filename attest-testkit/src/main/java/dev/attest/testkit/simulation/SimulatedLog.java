@@ -136,6 +136,11 @@ public final class SimulatedLog implements Log {
         return result;
     }
 
+    @Override
+    public long getSilenceMs() {
+        return connection.getSilenceMs();
+    }
+
     /** Makes {@link #getOffsets} keep reporting the present offsets of {@code partition}, as a deposed leader does. */
     public void freezeReportedOffsets(TopicPartition partition) {
         frozenOffsets.put(partition, cluster.getPartition(partition).getOffsets());

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The peer network of one simulated process. The scheduler's thread calls it. */
@@ -44,6 +45,7 @@ public final class SimulatedPeerNetwork implements PeerNetwork {
     private final List<Watch> watches = new ArrayList<>();
     private final List<Runnable> deferredEvents = new ArrayList<>();
     private @Nullable PeerDirectory directory;
+    private LongSupplier isolationSource = () -> 0;
     private Fault fault = Fault.NONE;
     private long maxLatencyMs = 2;
     private boolean isPaused;
@@ -105,6 +107,11 @@ public final class SimulatedPeerNetwork implements PeerNetwork {
     @Override
     public void registerHandler(PeerService service, PeerHandler handler) {
         handlers.put(service, handler);
+    }
+
+    @Override
+    public void setIsolationSource(LongSupplier source) {
+        isolationSource = source;
     }
 
     @Override
@@ -202,6 +209,7 @@ public final class SimulatedPeerNetwork implements PeerNetwork {
         private @Nullable SimulatedPeerNetwork server;
         private State state = State.UNKNOWN;
         private long lastPingMs;
+        private long isolationMs;
 
         Watch(WorkerId target, long pingIntervalMs, Runnable onChange) {
             this.target = target;
@@ -227,9 +235,23 @@ public final class SimulatedPeerNetwork implements PeerNetwork {
 
         private void sendPings(SimulatedPeerNetwork sender) {
             if (pingIntervalMs > 0 && server != null) {
-                sender.sendMessage(SimulatedPeerNetwork.this, () -> lastPingMs = scheduler.getMonotonicMs());
+                long reportedMs = sender.isolationSource.getAsLong();
+                sender.sendMessage(SimulatedPeerNetwork.this, () -> receivePing(reportedMs));
                 sender.scheduleEvent(pingIntervalMs, () -> sendPings(sender));
             }
+        }
+
+        private void receivePing(long reportedMs) {
+            lastPingMs = scheduler.getMonotonicMs();
+            isolationMs = reportedMs;
+            if (isolationMs > 0) {
+                onChange.run();
+            }
+        }
+
+        @Override
+        public long getIsolationMs() {
+            return isolationMs;
         }
 
         void disconnect(State outcome) {

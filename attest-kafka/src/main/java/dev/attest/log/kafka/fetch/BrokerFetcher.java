@@ -44,6 +44,9 @@ final class BrokerFetcher {
     /** Low, because a partition beyond a full response costs less than another request. */
     private static final int ESTIMATED_BYTES_PER_OFFSET = 64;
 
+    /** The wait of a long poll while records keep arriving, so that a silent broker is noticed sooner. */
+    private static final int BUSY_POLL_WAIT_MS = 200;
+
     private enum FetchKind {
         BACKLOG(0),
         DEFERRED_INPUT(0),
@@ -74,6 +77,7 @@ final class BrokerFetcher {
     private final PollPacer pacer;
     private final FetchSizeLimit sizeLimit = new FetchSizeLimit();
     private boolean isShortPolling;
+    private boolean wasLongPollPrompt;
     private boolean isFetchingDeferredInput;
     private int timeoutCount;
 
@@ -208,7 +212,7 @@ final class BrokerFetcher {
                             position.leaderEpoch() < 0 ? Optional.empty() : Optional.of(position.leaderEpoch())));
         }
         FetchRequest.Builder request;
-        int waitMs = kind.waitMs;
+        int waitMs = kind == FetchKind.LONG_POLL && wasLongPollPrompt ? BUSY_POLL_WAIT_MS : kind.waitMs;
         boolean usesSession = (kind == FetchKind.LONG_POLL && demands.size() >= MIN_SESSION_PARTITIONS)
                 || (kind == FetchKind.DEFERRED_INPUT && demands.size() >= MIN_DEFERRED_SESSION_PARTITIONS);
         if (usesSession) {
@@ -227,7 +231,10 @@ final class BrokerFetcher {
         send(connection, request, waitMs, demands, response -> {
             isShortPolling &= kind != FetchKind.SHORT_POLL;
             isFetchingDeferredInput &= kind == FetchKind.BACKLOG;
-            handleFetch(demands, response, kind, usesSession);
+            if (kind == FetchKind.LONG_POLL) {
+                wasLongPollPrompt = response.requestLatencyMs() < BUSY_POLL_WAIT_MS / 4;
+            }
+            handleFetch(demands, response, kind, waitMs, usesSession);
         });
     }
 
@@ -256,7 +263,8 @@ final class BrokerFetcher {
                 : settings.rack();
     }
 
-    private void handleFetch(List<Demand> demands, ClientResponse response, FetchKind kind, boolean usesSession) {
+    private void handleFetch(
+            List<Demand> demands, ClientResponse response, FetchKind kind, int waitMs, boolean usesSession) {
         AbstractResponse body = BrokerConnections.getBody(response);
         if (!(body instanceof FetchResponse fetched)) {
             if (usesSession) {
@@ -279,7 +287,7 @@ final class BrokerFetcher {
         } else if (kind != FetchKind.BACKLOG) {
             pacer.recordResponse(fetchedBytes, response.receivedTimeMs() - response.requestLatencyMs());
         }
-        if (fetchedBytes == 0 && (kind.waitMs == 0 || response.requestLatencyMs() < kind.waitMs / 2)) {
+        if (fetchedBytes == 0 && (waitMs == 0 || response.requestLatencyMs() < waitMs / 2)) {
             handler.delayUnserved(demands);
         }
     }

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.SilenceTimer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +47,9 @@ public final class BrokerConnections implements AutoCloseable {
 
     /** Covers TLS and SASL handshakes with a bootstrap server and then with the broker, on a slow network. */
     public static final long MAX_CONNECT_TIMEOUT_MS = 8_000;
+
+    /** The setting under which the clients of one log share a {@link SilenceTimer}. */
+    public static final String SILENCE_TIMER = "attest.internal.silence.timer";
 
     /** After this time without a connection or an expected response, the broker may have failed. */
     private static final long SILENCE_TIMEOUT_MS = 500;
@@ -114,6 +118,7 @@ public final class BrokerConnections implements AutoCloseable {
     private final Selector selector;
     private final NetworkClient client;
     private final ExponentialBackoff retryBackoff;
+    private final SilenceTimer silence;
     private final int requestTimeoutMs;
     private final long connectTimeoutMs;
     /** When a connection that the caller waits for needs attention. */
@@ -123,6 +128,9 @@ public final class BrokerConnections implements AutoCloseable {
     public BrokerConnections(AbstractConfig config, long connectTimeoutMs) {
         this.connectTimeoutMs = connectTimeoutMs;
         LogContext logContext = new LogContext("[" + config.getString("client.id") + "] ");
+        silence = config.originals().get(SILENCE_TIMER) instanceof SilenceTimer shared
+                ? shared
+                : new SilenceTimer(getNowMs());
         requestTimeoutMs = config.getInt("request.timeout.ms");
         retryBackoff = new ExponentialBackoff(
                 config.getLong("retry.backoff.ms"), 2, config.getLong("retry.backoff.max.ms"), /* jitter= */ 0);
@@ -262,6 +270,7 @@ public final class BrokerConnections implements AutoCloseable {
                 hasFailed ? Math.max(1, client.connectionDelay(broker, nowMs)) : MetadataRefresher.RETRY_INTERVAL_MS);
         connection.connectDeadlineMs = Math.min(connection.connectDeadlineMs, nowMs + SILENCE_TIMEOUT_MS);
         if (nowMs >= connection.connectDeadlineMs || hasFailed) {
+            silence.expectResponse(nowMs);
             refresher.requestProbe();
         }
         return false;
@@ -312,12 +321,15 @@ public final class BrokerConnections implements AutoCloseable {
         long nowMs = getNowMs();
         Connection connection = findConnection(broker);
         connection.responseDeadlineMs = nowMs + waitMs + SILENCE_TIMEOUT_MS;
+        silence.expectResponse(nowMs + waitMs);
         int totalTimeoutMs = (int) Math.min(Integer.MAX_VALUE, (long) waitMs + timeoutMs);
         client.send(
                 client.newClientRequest(broker.idString(), request, nowMs, true, totalTimeoutMs, response -> {
                     connection.responseDeadlineMs = NEVER;
                     if (response.wasDisconnected()) {
                         refresher.requestProbe();
+                    } else {
+                        silence.recordResponse(response.receivedTimeMs());
                     }
                     connection.checkRouting(response);
                     handler.onComplete(response);
@@ -391,6 +403,7 @@ public final class BrokerConnections implements AutoCloseable {
         connectDelayMs = NEVER;
         for (Connection connection : connections.values()) {
             if (nowMs >= connection.responseDeadlineMs) {
+                silence.recordSilentBroker(nowMs);
                 refresher.requestProbe();
                 delayMs = Math.min(delayMs, MetadataRefresher.RETRY_INTERVAL_MS);
             } else {
