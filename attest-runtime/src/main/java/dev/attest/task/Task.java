@@ -197,7 +197,8 @@ public final class Task {
 
     private Phase advance(TaskControl control, TaskHost host, boolean isLeaving) {
         WorkerId worker = context.ownership().worker();
-        boolean isOwner = !isLeaving && control.isOwner(worker) && mayRunUnderAgreement();
+        boolean awaitsReceiver = phase instanceof Running && context.ownership().isAwaitingReceiver(control);
+        boolean isOwner = !isLeaving && (control.isOwner(worker) || awaitsReceiver) && mayRunUnderAgreement();
         boolean isPlaced = !isLeaving && (control.isOwner(worker) || control.isStandby(worker));
         copy.setRole(roles.updateRole(isOwner, isPlaced, phase, host.getNowMs()));
         String sharedCause = Halt.findSharedCause(control, context);
@@ -243,6 +244,12 @@ public final class Task {
                         && !agreement.equals(running.task().getAgreement()));
     }
 
+    /** The claim tells the previous owner to stop, so it waits until this copy could run at once. */
+    private static boolean isReadyForHandover(Following following) {
+        Follower follower = following.follower();
+        return following instanceof Standby ? follower.getLag() <= CopyReport.MAX_CAUGHT_UP_LAG : follower.isCaughtUp();
+    }
+
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
         Follower follower = following.follower();
         long previousAppliedCount = follower.getAppliedCount();
@@ -254,10 +261,9 @@ public final class Task {
         } else {
             peerSource.finishRestore();
         }
-        // In a handover, the claim is appended while the previous owner makes its last commit.
         if (isOwner
-                && (following instanceof Standby
-                        || context.ownership().mayFenceClaimsBefore(control, Long.MAX_VALUE))) {
+                && (context.ownership().mayFenceClaimsBefore(control, Long.MAX_VALUE)
+                        || isReadyForHandover(following))) {
             reporter.markWaiting(host.getNowMs());
             Session session = host.getCommitCycle().getReadySession();
             if (session != null && host.hasReached(nextClaimMs)) {

@@ -45,8 +45,10 @@ final class TaskDispatcher {
         return slots.get(partition);
     }
 
+    /** Also counts a task that runs here until its next owner claims it. */
     boolean ownsTasks() {
-        return !ownedPartitions.isEmpty();
+        return !ownedPartitions.isEmpty()
+                || slots.values().stream().anyMatch(slot -> slot.getReport().phase() == PhaseName.RUNNING);
     }
 
     /** Creates the tasks of the copies on disk and of the placements read so far. */
