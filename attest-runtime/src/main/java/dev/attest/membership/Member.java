@@ -27,8 +27,11 @@ public final class Member {
     /** It is dead once one of the observer's own heartbeats, sent at this time or later, returns. */
     long deadlineMs;
 
-    /** Whether {@link #deadlineMs} includes the allowance for reconnecting after an outage. */
-    boolean hasAllowance;
+    /** Extends that deadline: the largest allowance for a start, an outage or an overload since its last heartbeat. */
+    long allowanceMs;
+
+    /** When one of its heartbeats last arrived near or after its deadline. */
+    long lateHeartbeatMs = Long.MIN_VALUE;
 
     private final WorkerId id;
     private final MembershipContext context;
@@ -191,8 +194,9 @@ public final class Member {
         return !getReachability().unreachable().isEmpty() && unreachableChangeMs <= timeMs;
     }
 
-    boolean hasMissedBrokerAfter(long timeMs) {
-        return !getReachability().unreachable().isEmpty() || unreachableChangeMs > timeMs;
+    /** Returns whether it has missed a broker, or sent a late heartbeat, after {@code timeMs}. */
+    boolean hasTimedOutAfter(long timeMs) {
+        return lateHeartbeatMs > timeMs || !getReachability().unreachable().isEmpty() || unreachableChangeMs > timeMs;
     }
 
     public Heartbeat.@Nullable Details getDetails() {

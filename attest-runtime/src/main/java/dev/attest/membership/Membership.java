@@ -2,6 +2,7 @@ package dev.attest.membership;
 
 import dev.attest.control.WorkerId;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -111,6 +112,9 @@ public final class Membership {
         }
         boolean isNew = !member.hasHeartbeat();
         boolean wasDead = member.isDead();
+        if (!isNew && hasEcho && member.deadlineMs - echoSentMs < timeoutMs / 2) {
+            member.lateHeartbeatMs = nowMs;
+        }
         changeCount += member.onHeartbeat(heartbeat, () -> computeMedianPoints(nowMs), nowMs) || isNew ? 1 : 0;
         restartTimeout(member, nowMs);
         if (isNew && !member.isDead()) {
@@ -139,7 +143,7 @@ public final class Membership {
                 Math.max(context.getHeartbeatIntervalMs(member.getId()), details == null ? 0 : details.intervalMs());
         long extensionMs = WorkerSettings.HEARTBEATS_PER_TIMEOUT * (memberIntervalMs - intervalMs);
         member.deadlineMs = Math.max(nowMs + timeoutMs + extensionMs, reconnectDeadlineMs);
-        member.hasAllowance = false;
+        member.allowanceMs = 0;
     }
 
     /** If the two run on clones of one directory, the next heartbeat of {@code older} revives it for good. */
@@ -167,12 +171,14 @@ public final class Membership {
         echoReadMs = nowMs;
         nextDeadlineMs = Long.MAX_VALUE;
         detectClusterStart(nowMs);
+        long overloadMs = computeOverloadAllowanceMs(nowMs);
         for (Member member : members.values()) {
-            long extensionMs = getStartAllowanceMs(member, nowMs);
-            if (member.deadlineMs + extensionMs <= sentMs) {
-                markDead(member, "no heartbeat for " + (timeoutMs + extensionMs) + " ms", nowMs);
+            member.allowanceMs = Math.max(member.allowanceMs, Math.max(overloadMs, getStartAllowanceMs(member, nowMs)));
+            long deadlineMs = member.deadlineMs + member.allowanceMs;
+            if (deadlineMs <= sentMs) {
+                markDead(member, "no heartbeat for " + (timeoutMs + member.allowanceMs) + " ms", nowMs);
             } else if (!member.isDead()) {
-                nextDeadlineMs = Math.min(nextDeadlineMs, member.deadlineMs + extensionMs);
+                nextDeadlineMs = Math.min(nextDeadlineMs, deadlineMs);
             }
         }
         members.values()
@@ -180,15 +186,14 @@ public final class Membership {
                         && nowMs - dead.sinceMs() > 2 * context.timing().scoreHalfLifeMs());
     }
 
-    /** The allowance is given once per silence, so that a log which is always slow still detects failures. */
+    /** Allowances do not add up, so that a log which is always slow still detects failures. */
     private void discountOutage(long outageMs, long nowMs) {
         long allowanceMs = Math.min(outageMs, context.timing().allowanceMs());
         reconnectDeadlineMs = Math.max(reconnectDeadlineMs, nowMs + timeoutMs + allowanceMs);
         lastOutageMs = hasEcho && outageMs > context.timing().leaderIntervalMs() ? nowMs : lastOutageMs;
         for (Member member : members.values()) {
-            long deadlineMs = Math.min(member.deadlineMs + outageMs, Math.max(member.deadlineMs, nowMs + timeoutMs));
-            member.deadlineMs = deadlineMs + (member.hasAllowance ? 0 : allowanceMs);
-            member.hasAllowance = true;
+            member.deadlineMs = Math.min(member.deadlineMs + outageMs, Math.max(member.deadlineMs, nowMs + timeoutMs));
+            member.allowanceMs = Math.max(member.allowanceMs, allowanceMs);
         }
     }
 
@@ -215,7 +220,9 @@ public final class Membership {
     private long countRunningCopies() {
         return members.values().stream()
                 .flatMap(member -> member.getCopies().values().stream())
-                .filter(copy -> copy.phase() == PhaseName.RUNNING)
+                .filter(copy -> copy.phase() == PhaseName.RUNNING && copy.stall() == null)
+                .mapToInt(CopyReport::partition)
+                .distinct()
                 .count();
     }
 
@@ -250,17 +257,17 @@ public final class Membership {
     }
 
     /**
-     * Returns since when a member must have missed a broker to count as cut off. Probes also time out in an overload, on
-     * many members and briefly, and each move would add to it. So each member beyond two adds a probe timeout.
+     * Extends the timeouts of heartbeats and of broker probes in an overload, which each failover would add to. Its sign is
+     * that many live members have timed out lately, so each one beyond the first few adds to the result.
      */
-    public long computeCutStartMs(long nowMs) {
+    public long computeOverloadAllowanceMs(long nowMs) {
         long progressMs = context.settings().progressTimeoutMs();
         long affectedCount = members.values().stream()
-                .filter(member -> !member.isDead() && member.hasMissedBrokerAfter(nowMs - progressMs))
+                .filter(member -> !member.isDead()
+                        && member.hasTimedOutAfter(nowMs - context.timing().allowanceMs()))
                 .count();
-        return nowMs
-                - Math.min(
-                        progressMs / 2, (affectedCount - 2) * context.timing().probeTimeoutMs());
+        long excessCount = Math.max(0, affectedCount - 2 - members.size() / 200);
+        return Math.min(progressMs / 2, excessCount * context.timing().probeTimeoutMs());
     }
 
     /** Returns whether this worker has read the heartbeat topic up to a recent time. */

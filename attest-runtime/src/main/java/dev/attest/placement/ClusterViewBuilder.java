@@ -68,7 +68,7 @@ final class ClusterViewBuilder {
                     leaders.getBrokers(partition)));
         }
         List<Member> live = membership.listLiveMembers();
-        long cutStartMs = membership.computeCutStartMs(nowMs);
+        long cutStartMs = nowMs - membership.computeOverloadAllowanceMs(nowMs);
         List<WorkerView> workers = membership.getMembers().stream()
                 .filter(member -> !member.isDead() || named.contains(member))
                 .map(member -> createView(member, tasks, live.size(), cutStartMs, nowMs))

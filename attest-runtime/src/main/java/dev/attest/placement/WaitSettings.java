@@ -9,7 +9,7 @@ package dev.attest.placement;
  * @param workersPerGap at a first start, one more {@code joinGapMs} for this many workers, whose starts have longer gaps
  * @param tasksPerGap and one more for this many tasks per thread, which suggest that most workers are still missing
  * @param minAbsenceMs the shortest wait for a failed worker's disk, which covers a restart
- * @param restoreBytesPerMs the assumed speed at which one worker builds copies
+ * @param restoreBytesPerMs the assumed speed at which one worker receives copies from its peers
  * @param maxCatchUpMs the longest time for which a worker's input lag defers transfers to it
  */
 record WaitSettings(
@@ -21,5 +21,5 @@ record WaitSettings(
         long minAbsenceMs,
         long restoreBytesPerMs,
         long maxCatchUpMs) {
-    static final WaitSettings DEFAULT = new WaitSettings(1_000, 5_000, 60_000, 8, 64, 20_000, 64 << 10, 30_000);
+    static final WaitSettings DEFAULT = new WaitSettings(1_000, 5_000, 60_000, 8, 64, 20_000, 150_000, 30_000);
 }

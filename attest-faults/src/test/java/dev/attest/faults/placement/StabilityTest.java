@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that must move no task, or must stop moving tasks. */
 class StabilityTest {
+    @Test
+    void growingDelaysOfManyWorkersMoveNothing() {
+        ModelApplication application = ModelApplication.start(1, 48, 16, 1);
+        List<ModelWorker> workers = new ArrayList<>(application.listLiveWorkers());
+        workers.removeAll(application.listSuccession());
+        for (long pauseMs : List.of(750L, 1_500L, 3_000L)) {
+            workers.forEach(worker -> worker.setPaused(true));
+            application.scheduler.runFor(pauseMs);
+            workers.forEach(worker -> worker.setPaused(false));
+            application.scheduler.runFor(1_000);
+        }
+        assertThat(application.placementCount).isZero();
+
+        application.scheduler.runFor(10_000);
+        workers.get(0).kill();
+        assertThat(application.waitUntilRunning()).isLessThan(1_150);
+    }
+
     private static final String SEEDS = "dev.attest.faults.placement.FailoverTest#listSeeds";
 
     @ParameterizedTest
