@@ -1,5 +1,6 @@
 package dev.attest.api;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadLetterTopic the topic for bad records, or null if they halt their task
  * @param allowsDryRuns see {@link ApplicationBuilder#allowDryRuns}
  * @param partitionCheck see {@link ApplicationBuilder#checkPartitioning}
+ * @param maxIdleDelay see {@link ApplicationBuilder#advanceTimeWhenIdle}; null if only records advance stream time
  */
 public record Application(
         List<InputBinding<?, ?>> inputs,
@@ -25,7 +27,8 @@ public record Application(
         @Nullable String deadLetterTopic,
         boolean allowsDryRuns,
         @Nullable PartitionCheckBinding<?> partitionCheck,
-        List<QuerySpec<?, ?>> queries) {
+        List<QuerySpec<?, ?>> queries,
+        @Nullable Duration maxIdleDelay) {
 
     /** Describes an application without a {@link PartitionCheck} or queries. */
     public Application(
@@ -36,7 +39,7 @@ public record Application(
             List<WindowBinding<?, ?>> windows,
             @Nullable String deadLetterTopic,
             boolean allowsDryRuns) {
-        this(inputs, outputs, stores, timers, windows, deadLetterTopic, allowsDryRuns, null, List.of());
+        this(inputs, outputs, stores, timers, windows, deadLetterTopic, allowsDryRuns, null, List.of(), null);
     }
 
     /** Describes an application without dry runs. */

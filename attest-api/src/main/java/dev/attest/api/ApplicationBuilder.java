@@ -1,5 +1,6 @@
 package dev.attest.api;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class ApplicationBuilder {
     private @Nullable String deadLetterTopic;
     private @Nullable String inputWithoutMode;
     private Application.@Nullable PartitionCheckBinding<?> partitionCheck;
+    private @Nullable Duration maxIdleDelay;
     private boolean hasRepartition;
     private boolean allowsDryRuns;
 
@@ -123,6 +125,23 @@ public final class ApplicationBuilder {
     }
 
     /**
+     * Lets timers fire and windows close on a partition without input. When the brokers' clock is {@code maxDelay} past the
+     * first of them, and the task has processed all input that was written by then, its stream time advances to that clock
+     * less {@code maxDelay}.
+     *
+     * <p>It is off by default, because results then depend on when records arrive: if a producer pauses and later sends old
+     * timestamps, it finds their timers fired, their windows closed and older entries expired. Turn it on if a result is
+     * needed on time from a partition that can go idle ({@code journal/idle-timers.md}).
+     *
+     * @param maxDelay the longest time from a record's timestamp to its arrival in an input, a repartition stage included
+     */
+    public ApplicationBuilder advanceTimeWhenIdle(Duration maxDelay) {
+        Arguments.checkDuration("maxDelay", maxDelay, 0);
+        maxIdleDelay = maxDelay;
+        return this;
+    }
+
+    /**
      * Gives each task a {@link PartitionCheck}, which the processors must then call for every key that has no state.
      *
      * @param store a store of this application with an entry for each key that has state. A task reads it once, when it
@@ -169,6 +188,9 @@ public final class ApplicationBuilder {
                     "input " + inputWithoutMode + " needs an explicit InputMode: unless it is"
                             + " UNTIMED, it can close windows and fire timers before the repartitioned records arrive");
         }
+        if (maxIdleDelay != null && timers.isEmpty() && windows.isEmpty()) {
+            throw new IllegalArgumentException("advanceTimeWhenIdle() needs an application with timers or windows");
+        }
         if (partitionCheck != null && !stores.contains(partitionCheck.store())) {
             throw new IllegalArgumentException(
                     "store " + partitionCheck.store().name() + " of the partition check is not declared");
@@ -182,7 +204,8 @@ public final class ApplicationBuilder {
                 deadLetterTopic,
                 allowsDryRuns,
                 partitionCheck,
-                List.copyOf(queries));
+                List.copyOf(queries),
+                maxIdleDelay);
     }
 
     private void addDeclaration(String role, Topic<?, ?> topic) {

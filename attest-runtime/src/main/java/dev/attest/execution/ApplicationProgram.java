@@ -80,7 +80,8 @@ public final class ApplicationProgram implements Program {
                 null,
                 application.allowsDryRuns(),
                 application.partitionCheck(),
-                application.queries());
+                application.queries(),
+                application.maxIdleDelay());
         return new ApplicationProgram(retained, topics.applicationId()).withStores(stores);
     }
 

@@ -186,6 +186,11 @@ final class InputQueue implements Handover, AutoCloseable {
         return cursor.getEndOffset() >= 0 && getLag() == 0;
     }
 
+    /** Returns whether the task owns the partition, and has processed all its records below {@code offset}. */
+    boolean hasReached(long offset) {
+        return handover.isFinal() && Math.max(0, getNextOffset()) >= offset;
+    }
+
     /** Returns why the partition delivers no records, or null. */
     @Nullable
     Stall findStall(long nowMs) {

@@ -33,6 +33,7 @@ final class Scheduler {
     private final List<Schedule> schedules = new ArrayList<>();
     private final List<Supplier<Schedule>> factories = new ArrayList<>();
 
+    private final List<DueQueue> handlerQueues = new ArrayList<>();
     private @Nullable Schedule currentSchedule;
     private byte @Nullable [] currentKey;
 
@@ -73,6 +74,16 @@ final class Scheduler {
         }
         runAction(earliest, earliestKey);
         return true;
+    }
+
+    /** Returns the time of the first timer or window, or {@link Long#MAX_VALUE}. */
+    long findNextHandlerTimeMs() {
+        long timeMs = Long.MAX_VALUE;
+        for (DueQueue queue : handlerQueues) {
+            byte[] key = queue.peekKey();
+            timeMs = key == null ? timeMs : Math.min(timeMs, TimePrefix.getTimeMs(key));
+        }
+        return timeMs;
     }
 
     private void runAction(Schedule schedule, byte[] queueKey) {
@@ -142,6 +153,7 @@ final class Scheduler {
 
     private <K> Supplier<Schedule> prepareTimers(Application.TimerBinding<K> binding) {
         DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
+        handlerQueues.add(queue);
         String subject = "handler of timers " + binding.spec().name();
         return () -> {
             TypedTimers<K> timers = scope.getStores().openTimers(binding.spec());
@@ -157,6 +169,7 @@ final class Scheduler {
 
     private <K, V> Supplier<Schedule> prepareWindows(Application.WindowBinding<K, V> binding) {
         DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
+        handlerQueues.add(queue);
         String subject = "handler of windows " + binding.spec().name();
         long timestampOffsetMs = -binding.spec().grace().toMillis() - 1;
         return () -> {

@@ -41,6 +41,7 @@ final class TaskExecution implements Execution {
     private final TaskScope scope;
     private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
     private final List<MergeGroup> groups;
+    private final @Nullable IdleTime idleTime;
     private @Nullable Scheduler scheduler;
 
     private InputProgress drainedProgress;
@@ -67,6 +68,13 @@ final class TaskExecution implements Execution {
             inputs.add(new InputRunner<>(binding, topic, queue, checks, scope, deadLetters));
         }
         groups = MergeGroup.createGroups(inputs);
+        idleTime = application.maxIdleDelay() == null
+                ? null
+                : new IdleTime(
+                        application.maxIdleDelay(),
+                        inputs.stream().map(InputRunner::getQueue).toList(),
+                        context.queries(),
+                        clock);
         // Starts the first reading of the brokers' clock together with the first fetch.
         var unused = context.queries().getBrokerTimeLowerBoundMs();
     }
@@ -90,7 +98,7 @@ final class TaskExecution implements Execution {
             for (MergeGroup group : groups) {
                 hasWorked |= group.pollWait(scope) && processSlice(group, scheduler);
             }
-            return hasWorked;
+            return hasWorked || advanceIdleTime(scheduler);
         } finally {
             scope.getAccess().exit();
         }
@@ -203,6 +211,17 @@ final class TaskExecution implements Execution {
     @Override
     public void close() {
         inputs.forEach(input -> input.getQueue().close());
+    }
+
+    private boolean advanceIdleTime(Scheduler dueWork) {
+        long timeMs =
+                idleTime != null && isCaughtUp() ? idleTime.pollTimeMs(dueWork.findNextHandlerTimeMs()) : IdleTime.NONE;
+        if (timeMs <= scope.getStreamTimeMs()) {
+            return false;
+        }
+        scope.getTime().setStreamTimeMs(timeMs);
+        hasUndrainedWork = true;
+        return true;
     }
 
     private boolean processSlice(MergeGroup group, Scheduler dueWork) {

@@ -3,6 +3,7 @@ package dev.attest.testkit;
 import dev.attest.program.Program;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Loop;
+import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateDirectories;
@@ -88,7 +89,7 @@ final class DriverWorker {
         long runningCount = worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == PhaseName.RUNNING
                         && copy.inputLag() == 0
-                        && copy.stall() == null
+                        && (copy.stall() == null || copy.stall().cause() == Stall.Cause.HANDOVER)
                         && !haltedPartitions.contains(copy.partition()))
                 .count();
         return runningCount + haltedPartitions.size() == taskCount;

@@ -41,6 +41,9 @@ public final class TestDriver {
     /** Longer than a fetch, a commit and its markers together. */
     private static final long QUIET_PERIOD_MS = 3 * DriverWorker.COMMIT_INTERVAL_MS;
 
+    /** Also covers the two periodic steps in which an idle task can ask for the time and advance. */
+    private static final long IDLE_QUIET_PERIOD_MS = 2_500;
+
     private static final long TIMEOUT_MS = 600_000;
 
     private final Scheduler scheduler = new Scheduler(1);
@@ -50,6 +53,7 @@ public final class TestDriver {
     private SimulatedDisk disk = new SimulatedDisk(1);
     private long wallClockMs = START_TIME.toEpochMilli();
     private ApplicationProgram program;
+    private long quietPeriodMs;
     private DriverWorker worker;
 
     /** Starts {@code application} with one task. */
@@ -64,6 +68,7 @@ public final class TestDriver {
         }
         this.partitionCount = partitionCount;
         program = new ApplicationProgram(application, APPLICATION_ID);
+        quietPeriodMs = selectQuietPeriodMs(application);
         cluster.setBrokerClocks(broker -> wallClockMs);
         cluster.createTopics(program.getTopics(), partitionCount, MAX_RECORD_BYTES);
         worker = startWorker();
@@ -107,7 +112,7 @@ public final class TestDriver {
             }
             wasSettled = worker.isSettled(partitionCount);
             changelogLength = getChangelogLength();
-            scheduler.runFor(QUIET_PERIOD_MS);
+            scheduler.runFor(quietPeriodMs);
         } while (!wasSettled || changelogLength != getChangelogLength() || !worker.isSettled(partitionCount));
         worker.throwNextHalt();
     }
@@ -142,7 +147,10 @@ public final class TestDriver {
         return result.join();
     }
 
-    /** Sets the wall clock of the brokers and the worker. A record that is more than one hour ahead of it does not advance stream time. */
+    /**
+     * Sets the wall clock of the brokers and the worker. A record that is more than one hour ahead of it does not advance
+     * stream time. With {@link dev.attest.api.ApplicationBuilder#advanceTimeWhenIdle}, it also fires timers and closes windows.
+     */
     public void setWallClock(Instant time) {
         wallClockMs = time.toEpochMilli();
     }
@@ -167,12 +175,17 @@ public final class TestDriver {
     public void crashAndUpgrade(Application application) {
         crashWorker();
         program = new ApplicationProgram(application, APPLICATION_ID);
+        quietPeriodMs = selectQuietPeriodMs(application);
         List<String> topics = program.getTopics().listAll();
         Set<String> existing = cluster.describeTopics(topics).topics().keySet();
         topics.stream()
                 .filter(topic -> !existing.contains(topic))
                 .forEach(topic -> cluster.createTopic(topic, partitionCount, MAX_RECORD_BYTES));
         worker = startWorker();
+    }
+
+    private static long selectQuietPeriodMs(Application application) {
+        return application.maxIdleDelay() == null ? QUIET_PERIOD_MS : IDLE_QUIET_PERIOD_MS;
     }
 
     private void crashWorker() {

@@ -35,7 +35,8 @@ public final class HangingPayments {
                         payments.deadLetterTopic(),
                         payments.allowsDryRuns(),
                         payments.partitionCheck(),
-                        payments.queries()),
+                        payments.queries(),
+                        null),
                 config);
     }
 

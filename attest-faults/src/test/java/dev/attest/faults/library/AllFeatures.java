@@ -14,7 +14,11 @@ import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.config.AttestConfig;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.LocalCluster;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.serialization.Serdes;
@@ -102,6 +106,20 @@ public final class AllFeatures {
                 AttestConfig.BOOTSTRAP_SERVERS, bootstrapServers,
                 AttestConfig.APPLICATION_ID, "all-features",
                 AttestConfig.STATE_DIR, stateDirectory));
+    }
+
+    static ChildProcess startWorker(LocalCluster cluster, Class<?> mainClass, Path stateDirectory) {
+        return cluster.startProcess(
+                String.valueOf(stateDirectory.getFileName()),
+                List.of(
+                        ChildProcess.getJavaExecutable(),
+                        "-Xmx256m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        mainClass.getName(),
+                        cluster.getBootstrapServers(),
+                        stateDirectory.toString()),
+                Map.of());
     }
 
     public static void main(String[] arguments) {

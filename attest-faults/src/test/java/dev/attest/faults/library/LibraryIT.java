@@ -119,17 +119,7 @@ class LibraryIT {
     private void runRounds(
             LocalCluster cluster, KafkaProducer<String, byte[]> producer, KafkaConsumer<String, String> consumer) {
         List<ChildProcess> workers = Stream.of("a", "b")
-                .map(name -> cluster.startProcess(
-                        name,
-                        List.of(
-                                ChildProcess.getJavaExecutable(),
-                                "-Xmx256m",
-                                "-cp",
-                                System.getProperty("java.class.path"),
-                                AllFeatures.class.getName(),
-                                cluster.getBootstrapServers(),
-                                directory.resolve(name).toString()),
-                        Map.of()))
+                .map(name -> AllFeatures.startWorker(cluster, AllFeatures.class, directory.resolve(name)))
                 .toList();
         for (int round = 0; round < 3; round++) {
             sendEvents(producer);

@@ -1,0 +1,92 @@
+package dev.attest.execution;
+
+import dev.attest.program.LogQueries;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Request;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the stream time of a task without input. It takes a reading of the brokers' clock and only then asks for the end of
+ * each input, so a task that has reached those ends has processed every record from before that reading. The worker's clocks
+ * only select when it asks ({@code journal/idle-timers.md}).
+ */
+final class IdleTime {
+    static final long NONE = -1;
+
+    /** Limits the requests of a task with dense timers. */
+    private static final long MIN_CHECK_INTERVAL_MS = 250;
+
+    private record Check(long brokerTimeMs, List<Request<Long>> endOffsets) {}
+
+    private final long maxDelayMs;
+    private final List<InputQueue> queues;
+    private final LogQueries queries;
+    private final Clock clock;
+    private @Nullable Request<Long> timeRequest;
+    private long requestMonotonicMs;
+    private long requestEpochMs;
+    private long readingMs = NONE;
+    private @Nullable Check check;
+    private long nextCheckMs = Long.MIN_VALUE;
+
+    IdleTime(Duration maxDelay, List<InputQueue> queues, LogQueries queries, Clock clock) {
+        maxDelayMs = maxDelay.toMillis();
+        this.queues = queues;
+        this.queries = queries;
+        this.clock = clock;
+    }
+
+    /** Returns a time to which stream time may advance, or {@link #NONE}. Asks nothing until that could reach {@code dueMs}. */
+    long pollTimeMs(long dueMs) {
+        if (check == null && clock.getMonotonicMs() >= nextCheckMs) {
+            long brokerTimeMs = pollBrokerTimeMs(dueMs);
+            if (brokerTimeMs - maxDelayMs >= dueMs) {
+                check = new Check(
+                        brokerTimeMs,
+                        queues.stream()
+                                .map(queue -> queue.requestEndOffset(null))
+                                .toList());
+            }
+        }
+        if (check == null || !hasReachedEnds(check)) {
+            return NONE;
+        }
+        long timeMs = check.brokerTimeMs() - maxDelayMs;
+        check = null;
+        nextCheckMs = clock.getMonotonicMs() + MIN_CHECK_INTERVAL_MS;
+        return timeMs;
+    }
+
+    private boolean hasReachedEnds(Check pending) {
+        for (int index = 0; index < queues.size(); index++) {
+            Request<Long> endOffset = pending.endOffsets().get(index);
+            if (!endOffset.poll() || !queues.get(index).hasReached(endOffset.getResult())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns a time that the brokers' clock has passed. */
+    private long pollBrokerTimeMs(long dueMs) {
+        if (timeRequest != null && timeRequest.poll()) {
+            readingMs = timeRequest.getResult();
+            timeRequest = null;
+        }
+        long lowerBoundMs = Math.max(0, queries.getBrokerTimeLowerBoundMs());
+        if (timeRequest == null && lowerBoundMs - maxDelayMs < dueMs && mayBeDue(dueMs)) {
+            requestMonotonicMs = clock.getMonotonicMs();
+            requestEpochMs = clock.getEpochMs();
+            timeRequest = queries.requestBrokerTimeMs();
+        }
+        return lowerBoundMs;
+    }
+
+    /** The monotonic clock stops while a machine is suspended, and the other one can step back. */
+    private boolean mayBeDue(long dueMs) {
+        long elapsedMs = Math.max(clock.getMonotonicMs() - requestMonotonicMs, clock.getEpochMs() - requestEpochMs);
+        return readingMs == NONE ? dueMs != Long.MAX_VALUE : readingMs + elapsedMs - maxDelayMs >= dueMs;
+    }
+}
