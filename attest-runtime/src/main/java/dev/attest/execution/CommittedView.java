@@ -91,8 +91,8 @@ final class CommittedView implements CommittedState {
         }
 
         @Override
-        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
-            return entries.scan(from, to, limit);
+        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+            return entries.scan(from, to, limit, maxValueBytes);
         }
 
         @Override

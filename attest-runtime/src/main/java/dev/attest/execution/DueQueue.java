@@ -28,7 +28,7 @@ final class DueQueue implements KeyValueBuffer {
     /** Returns the key with the earliest time, or null if the store is empty. */
     byte @Nullable [] peekKey() {
         if (cachedKeys.isEmpty() && uncachedStart != null) {
-            store.scan(uncachedStart, null, PAGE_SIZE).forEach(entry -> cachedKeys.add(entry.getKey()));
+            store.scan(uncachedStart, null, PAGE_SIZE, 0).forEach(entry -> cachedKeys.add(entry.getKey()));
             uncachedStart = cachedKeys.size() < PAGE_SIZE ? null : Scans.getSuccessor(cachedKeys.last());
         }
         return cachedKeys.isEmpty() ? null : cachedKeys.first();
@@ -40,8 +40,18 @@ final class DueQueue implements KeyValueBuffer {
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
-        return store.scan(from, to, limit);
+    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+        return store.scan(from, to, limit, maxValueBytes);
+    }
+
+    @Override
+    public long estimateEntryCount() {
+        return store.estimateEntryCount();
+    }
+
+    @Override
+    public void prefetch(byte[] key) {
+        store.prefetch(key);
     }
 
     @Override

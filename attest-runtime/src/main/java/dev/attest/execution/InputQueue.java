@@ -21,6 +21,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private final TopicPartition partition;
     private final ExecutionContext context;
     private final boolean isTable;
+    private final KeyPredictor predictor = new KeyPredictor(this);
     private Cursor cursor;
     private HandoverState handover;
     private boolean hasHandoverChanged;
@@ -131,6 +132,10 @@ final class InputQueue implements Handover, AutoCloseable {
     /** Returns the batch whose records from {@link #getFirstIndex} on are the queue. */
     FetchedRecords getRecords() {
         return records;
+    }
+
+    KeyPredictor getPredictor() {
+        return predictor;
     }
 
     int getFirstIndex() {

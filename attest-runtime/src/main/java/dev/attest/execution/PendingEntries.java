@@ -19,12 +19,16 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     private static final Comparator<Map.Entry<byte[], byte[]>> KEY_ORDER =
             Map.Entry.comparingByKey(Arrays::compareUnsigned);
 
+    /** A smaller store stays in the CPU cache without prefetching. */
+    private static final int MIN_PREDICTED_ENTRY_COUNT = 1024;
+
     private final KeyValueBuffer store;
     private final RecordTransaction transaction;
     // Most calls write one key, which stays out of the map: at most one of onlyKey and writes is in use.
     private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
     private byte @Nullable [] onlyKey;
     private byte[] onlyValue = TOMBSTONE;
+    private boolean hasHints;
 
     PendingEntries(KeyValueBuffer store, RecordTransaction transaction) {
         this.store = store;
@@ -38,6 +42,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
             return pending == TOMBSTONE ? null : pending.clone();
         }
         try {
+            sampleAccess(key);
             return store.get(key);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
@@ -48,16 +53,16 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
+    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
         moveOnlyKeyToMap();
         List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
         byte[] start = from;
         while (entries.size() < limit && (to == null || Arrays.compareUnsigned(start, to) < 0)) {
-            List<Map.Entry<byte[], byte[]>> page = scanStore(start, to, limit);
+            List<Map.Entry<byte[], byte[]>> page = scanStore(start, to, limit, maxValueBytes);
             byte[] pageEnd = page.size() < limit
                     ? null
                     : Scans.getSuccessor(page.get(limit - 1).getKey());
-            overlayWrites(page, start, pageEnd == null ? to : pageEnd, entries);
+            overlayWrites(page, start, pageEnd == null ? to : pageEnd, maxValueBytes, entries);
             if (pageEnd == null) {
                 break;
             }
@@ -68,6 +73,11 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public void prefetch(byte[] key) {
+        hasHints = true;
+        announceKey(key);
+    }
+
+    void announceKey(byte[] key) {
         try {
             store.prefetch(key);
         } catch (RuntimeException e) {
@@ -79,7 +89,13 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     }
 
     @Override
+    public long estimateEntryCount() {
+        return store.estimateEntryCount();
+    }
+
+    @Override
     public void put(byte[] key, byte[] value) {
+        sampleAccess(key);
         transaction.countWrite((long) key.length + value.length);
         if (onlyKey == null && writes.isEmpty()) {
             transaction.enlist(this);
@@ -115,6 +131,12 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         writes.clear();
     }
 
+    private void sampleAccess(byte[] key) {
+        if (transaction.predictor != null && !hasHints && store.estimateEntryCount() >= MIN_PREDICTED_ENTRY_COUNT) {
+            transaction.predictor.addAccess(this, key);
+        }
+    }
+
     private void applyWrite(byte[] key, byte[] value) {
         if (value == TOMBSTONE) {
             store.delete(key);
@@ -130,9 +152,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         }
     }
 
-    private List<Map.Entry<byte[], byte[]>> scanStore(byte[] from, byte @Nullable [] to, int limit) {
+    private List<Map.Entry<byte[], byte[]>> scanStore(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
         try {
-            return store.scan(from, to, limit);
+            return store.scan(from, to, limit, maxValueBytes);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
         } catch (VirtualMachineError e) {
@@ -146,6 +168,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
             List<Map.Entry<byte[], byte[]>> page,
             byte[] start,
             byte @Nullable [] end,
+            int maxValueBytes,
             List<Map.Entry<byte[], byte[]>> output) {
         int index = 0;
         for (Map.Entry<byte[], byte[]> write = writes.ceilingEntry(start);
@@ -157,7 +180,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
             }
             index += position < 0 ? 0 : 1;
             if (write.getValue() != TOMBSTONE) {
-                output.add(write);
+                output.add(Map.entry(
+                        write.getKey().clone(),
+                        Arrays.copyOf(write.getValue(), Math.min(write.getValue().length, maxValueBytes))));
             }
         }
         while (index < page.size()) {

@@ -36,6 +36,10 @@ final class RecordTransaction {
     @Nullable
     VirtualMachineError storeInterruption;
 
+    /** Receives the store keys of the current call, if that is a sample. */
+    @Nullable
+    KeyPredictor predictor;
+
     AccessScope getAccess() {
         return access;
     }

@@ -11,14 +11,23 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Key ranges, and lazy scans over them. */
+/** Key ranges, and the lazy scans of one store. */
 final class Scans {
     static final byte[] FIRST_KEY = new byte[0];
 
-    private static final int FIRST_PAGE_SIZE = 8;
+    private static final int MAX_FIRST_PAGE_SIZE = 64;
+    private static final int SCANS_PER_DECAY = 64;
     private static final int MAX_PAGE_SIZE = 1024;
 
-    private Scans() {}
+    interface Decoder<T> {
+        @Nullable
+        T decodeEntry(Map.Entry<byte[], byte[]> entry);
+    }
+
+    /** The most entries that the consumer of a recent scan has asked for. */
+    private int firstPageSize = 8;
+
+    private int scanCount;
 
     /** Returns the smallest key above {@code key}. */
     static byte[] getSuccessor(byte[] key) {
@@ -37,38 +46,60 @@ final class Scans {
         return null;
     }
 
-    /** Reads the range in pages of increasing size, so that a consumer that stops early reads little. Each step first runs {@code accessCheck}. */
-    static Stream<Map.Entry<byte[], byte[]>> streamRange(
-            KeyValueReader store, byte[] from, byte @Nullable [] to, Runnable accessCheck) {
+    /**
+     * Reads the range in pages of increasing size, so that a consumer that stops early reads little. Each step first runs
+     * {@code accessCheck}. {@code decoder} returns null to skip an entry.
+     */
+    <T> Stream<T> streamRange(
+            KeyValueReader store, byte[] from, byte @Nullable [] to, Runnable accessCheck, Decoder<T> decoder) {
+        if (++scanCount % SCANS_PER_DECAY == 0) {
+            firstPageSize -= firstPageSize / 4;
+        }
         boolean isEmpty = to != null && Arrays.compareUnsigned(from, to) >= 0;
-        var entries =
-                new Spliterators.AbstractSpliterator<Map.Entry<byte[], byte[]>>(Long.MAX_VALUE, Spliterator.ORDERED) {
-                    private List<Map.Entry<byte[], byte[]>> page =
-                            isEmpty ? List.of() : store.scan(from, to, FIRST_PAGE_SIZE);
-                    private int pageSize = FIRST_PAGE_SIZE;
-                    private int index;
+        var entries = new Spliterators.AbstractSpliterator<T>(Long.MAX_VALUE, Spliterator.ORDERED) {
+            private List<Map.Entry<byte[], byte[]>> page = isEmpty ? List.of() : store.scan(from, to, firstPageSize);
+            private int pageSize = firstPageSize;
+            private int readCount;
+            private int index;
+            private byte[] nextPageStart = from;
 
-                    /** Keeps a parallel stream on the calling thread. */
-                    @Override
-                    public @Nullable Spliterator<Map.Entry<byte[], byte[]>> trySplit() {
-                        return null;
-                    }
+            /** Keeps a parallel stream on the calling thread. */
+            @Override
+            public @Nullable Spliterator<T> trySplit() {
+                return null;
+            }
 
-                    @Override
-                    public boolean tryAdvance(Consumer<? super Map.Entry<byte[], byte[]>> action) {
-                        accessCheck.run();
-                        if (index == pageSize) {
-                            pageSize = Math.min(4 * pageSize, MAX_PAGE_SIZE);
-                            page = store.scan(getSuccessor(page.get(index - 1).getKey()), to, pageSize);
-                            index = 0;
-                        }
-                        if (index == page.size()) {
-                            return false;
-                        }
-                        action.accept(page.get(index++));
+            @Override
+            public boolean tryAdvance(Consumer<? super T> action) {
+                for (Map.Entry<byte[], byte[]> entry = readEntry(); entry != null; entry = readEntry()) {
+                    T decoded = decoder.decodeEntry(entry);
+                    if (decoded != null) {
+                        action.accept(decoded);
                         return true;
                     }
-                };
+                }
+                return false;
+            }
+
+            private Map.@Nullable Entry<byte[], byte[]> readEntry() {
+                accessCheck.run();
+                readCount = Math.min(MAX_FIRST_PAGE_SIZE, readCount + 1);
+                firstPageSize = Math.max(firstPageSize, readCount);
+                if (index == pageSize) {
+                    pageSize = Math.min(2 * pageSize, MAX_PAGE_SIZE);
+                    page = store.scan(nextPageStart, to, pageSize);
+                    index = 0;
+                }
+                if (index == page.size()) {
+                    return null;
+                }
+                if (index == pageSize - 1) {
+                    // The consumer can change the key.
+                    nextPageStart = getSuccessor(page.get(index).getKey());
+                }
+                return page.get(index++);
+            }
+        };
         return StreamSupport.stream(entries, false);
     }
 }

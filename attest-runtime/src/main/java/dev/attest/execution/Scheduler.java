@@ -15,19 +15,24 @@ import dev.attest.program.RecordId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fires timers, closes windows and expires entries, one at a time and in the order of their times. */
 final class Scheduler {
+    private interface KeySource {
+        byte @Nullable [] peekKey();
+    }
+
     private interface Action {
         void run(byte[] queueKey) throws Exception;
     }
 
     /** @param timestampOffsetMs what is added to an entry's due time to give the timestamp of its outputs */
     private record Schedule(
-            String storeName, DueQueue queue, LongSupplier timeMs, long timestampOffsetMs, Action action) {}
+            String storeName, KeySource queue, LongSupplier timeMs, long timestampOffsetMs, Action action) {}
 
     private final TaskScope scope;
     private final List<Schedule> schedules = new ArrayList<>();
@@ -143,12 +148,16 @@ final class Scheduler {
 
     private Supplier<Schedule> prepareExpiry(KeyValueSpec<?, ?> spec, Duration timeToLive) {
         DueQueue queue = scope.openQueue(StoreLayout.getExpiryIndexName(spec));
-        return () -> new Schedule(
-                StoreLayout.getExpiryIndexName(spec),
-                queue,
-                scope.getTime().getStoreTime(spec.name())::getTimeMs,
-                0,
-                scope.getStores().openExpiringStore(spec, timeToLive)::expireEntry);
+        TaskTime.StoreTime time = scope.getTime().getStoreTime(spec.name());
+        return () -> {
+            ExpiryPurge purge = scope.getStores().openPurge(spec, timeToLive);
+            return new Schedule(
+                    StoreLayout.getExpiryIndexName(spec),
+                    () -> Objects.requireNonNullElse(queue.peekKey(), ExpiryPurge.INITIAL_CURSOR),
+                    time::getTimeMs,
+                    0,
+                    cursor -> purge.runStep(cursor, time.getTimeMs()));
+        };
     }
 
     private <K> Supplier<Schedule> prepareTimers(Application.TimerBinding<K> binding) {
@@ -160,7 +169,7 @@ final class Scheduler {
             TimerHandler<K> handler = scope.callFactory(binding.factory(), subject);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
-                    queue,
+                    queue::peekKey,
                     scope::getStreamTimeMs,
                     0,
                     key -> timers.fireTimer(key, handler));
@@ -177,7 +186,7 @@ final class Scheduler {
             WindowHandler<K, V> handler = scope.callFactory(binding.factory(), subject);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
-                    queue,
+                    queue::peekKey,
                     scope::getStreamTimeMs,
                     timestampOffsetMs,
                     key -> windows.closeWindow(key, handler));

@@ -275,12 +275,21 @@ final class TaskExecution implements Execution {
         }
         scope.beginRecord(input.getChecks());
         boolean isRemoved;
+        boolean isSample = queue.getPredictor().beginRecord();
+        if (isSample) {
+            scope.getTransaction().predictor = queue.getPredictor();
+        }
         try {
             isRemoved = input.processFirst();
         } catch (ProcessingException | PendingAnswerException e) {
             input.discardPreparedRecords();
             scope.getTime().setStreamTimeMs(previousTimeMs);
             throw e;
+        } finally {
+            scope.getTransaction().predictor = null;
+        }
+        if (isSample) {
+            queue.getPredictor().announceBatch();
         }
         processedCount++;
         return isRemoved ? SLICE_UNITS : 1L + valueBytes / VALUE_BYTES_PER_UNIT;

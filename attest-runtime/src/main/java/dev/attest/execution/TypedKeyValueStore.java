@@ -12,6 +12,7 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     private final StoreCodec<K> keys;
     private final StoreCodec<V> values;
     private final AccessScope access;
+    private final Scans scans = new Scans();
 
     TypedKeyValueStore(KeyValueBuffer entries, StoreCodec<K> keys, StoreCodec<V> values, AccessScope access) {
         this.access = access;
@@ -75,10 +76,13 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     private Stream<Map.Entry<K, V>> scanRange(byte[] from, byte @Nullable [] to) {
         Runnable accessCheck = access.createCallCheck();
         beginRead();
-        return Scans.streamRange(entries, from, to, accessCheck)
-                .filter(entry -> isLive(entry.getValue()))
-                .map(entry -> Map.entry(
-                        keys.decode(entry.getKey().clone()),
-                        values.decode(extractValue(entry.getValue().clone()))));
+        return scans.streamRange(
+                entries,
+                from,
+                to,
+                accessCheck,
+                entry -> isLive(entry.getValue())
+                        ? Map.entry(keys.decode(entry.getKey()), values.decode(extractValue(entry.getValue())))
+                        : null);
     }
 }

@@ -44,15 +44,21 @@ final class TypedStores {
                 access);
     }
 
-    <K, V> ExpiringKeyValueStore<K, V> openExpiringStore(KeyValueSpec<K, V> spec, Duration timeToLive) {
+    private <K, V> ExpiringKeyValueStore<K, V> openExpiringStore(KeyValueSpec<K, V> spec, Duration timeToLive) {
         return new ExpiringKeyValueStore<>(
                 getEntries(StoreLayout.getName(spec)),
-                getEntries(StoreLayout.getExpiryIndexName(spec)),
                 bind(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 timeToLive.toMillis(),
                 time.getStoreTime(spec.name()),
                 access);
+    }
+
+    ExpiryPurge openPurge(KeyValueSpec<?, ?> spec, Duration timeToLive) {
+        return new ExpiryPurge(
+                getEntries(StoreLayout.getName(spec)),
+                getEntries(StoreLayout.getExpiryIndexName(spec)),
+                timeToLive.toMillis());
     }
 
     <K> TypedTimers<K> openTimers(TimerSpec<K> spec) {

@@ -42,13 +42,15 @@ class StoreLayoutTest {
                 enterScope());
 
         stores.openKeyValueStore(table).put("k", "v");
+        stores.openPurge(table, Duration.ofMillis(16)).runStep(HexFormat.of().parseHex("00000000000000116b"), 17);
         stores.openTimers(timers).schedule("k", 258);
         stores.openWindowStore(windows).update("k", 9, () -> "v", value -> value);
 
         assertThat(writes)
                 .containsExactly(
-                        "a#time-to-live-index 00000000000000116b=",
                         "a#time-to-live 6b=000000000000001176",
+                        "a#time-to-live-index 00000000000000116b deleted",
+                        "a#time-to-live-index 0000000000000011=",
                         "b#timers 00000000000001026b=",
                         "c#windows(size=8ms,advance=8ms,grace=2ms) 00000000000000126b=76");
     }
@@ -60,7 +62,7 @@ class StoreLayoutTest {
         }
 
         @Override
-        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte[] to, int limit) {
+        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte[] to, int limit, int maxValueBytes) {
             return List.of();
         }
 

@@ -9,6 +9,11 @@ public interface KeyValueReader {
     /** Returns the value in an array that the caller owns, or null. */
     byte @Nullable [] get(byte[] key);
 
-    /** Returns the first {@code limit} entries with {@code from <= key < to} in unsigned byte order; null is unbounded. Their arrays must not be modified. */
-    List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit);
+    /** Returns the first {@code limit} entries with {@code from <= key < to} in unsigned byte order; null is unbounded. The caller owns their arrays. */
+    default List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
+        return scan(from, to, limit, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #scan(byte[], byte[], int)}, but cuts each value off after {@code maxValueBytes}. */
+    List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes);
 }

@@ -60,8 +60,8 @@ public final class JobsCommand implements Callable<Integer> {
 
     @Option(
             names = "--warm-up-seconds",
-            defaultValue = "25",
-            description = "Untimed processing, of at least one window.")
+            defaultValue = "30",
+            description = "CPU time of untimed processing, of at least two windows.")
     private int warmUpSeconds;
 
     @Option(names = "--seconds", defaultValue = "10", description = "Timed processing, rounded up to whole windows.")
@@ -115,9 +115,9 @@ public final class JobsCommand implements Callable<Integer> {
             testbed.getAllCores().confineProcess(worker.getHandle());
             results.verifyResults(input.getExpectedResults(), worker);
             double rate = roundUp(FIRST_BACKLOG_EVENT_COUNT, spec) / getSecondsSince(startNanos);
-            while (getSecondsSince(startNanos) < warmUpSeconds) {
+            do {
                 rate = runBacklog(roundUp(rate * WARM_UP_BACKLOG_SECONDS, spec), input, results, worker);
-            }
+            } while (Host.getCpuSeconds(worker) < warmUpSeconds);
             testbed.getWorkerCores().confineProcess(worker.getHandle());
             return runBacklog(roundUp(rate * measuredSeconds, spec), input, results, worker);
         } finally {

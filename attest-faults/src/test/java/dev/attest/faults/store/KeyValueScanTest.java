@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -35,7 +36,7 @@ class KeyValueScanTest {
         StoreOptions options = StoreOptions.forTests()
                 .withMemoryBudgetBytes(seed % 2 == 0 ? 64 << 20 : 256 << 10)
                 .withMemtableBytes(8L << (10 + 3 * (seed % 3)))
-                .withCheckpointIntervalMs(3_600_000);
+                .withCheckpointIntervalMs(12_000);
         NavigableMap<String, String> committed = new TreeMap<>();
         try (StoreProcess process = new StoreProcess(new SimulatedDisk(seed).mount(), options, seed)) {
             WriteBuffer buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS);
@@ -43,6 +44,12 @@ class KeyValueScanTest {
             KeyValueBuffer store = buffer.getKeyValueStore(STORE);
             for (int round = 0; round < 60; round++) {
                 NavigableMap<String, String> latest = new TreeMap<>(committed);
+                if (random.nextInt(10) == 0) {
+                    // Empties whole leaves of the key order.
+                    Map<String, String> deleted = latest.tailMap(drawKey(random));
+                    deleted.keySet().forEach(key -> store.delete(HEX.parseHex(key)));
+                    deleted.clear();
+                }
                 int scanInterval = 1 << random.nextInt(8);
                 for (int count = random.nextInt(400); count > 0; count--) {
                     changeKey(store, latest, random);
@@ -59,6 +66,46 @@ class KeyValueScanTest {
                 }
                 process.runMaintenance(random.nextInt(4));
             }
+        }
+    }
+
+    @Test
+    void repeatedScansMergeTheRunsAndThenReadNoFile() {
+        try (StoreProcess process = new StoreProcess(
+                new SimulatedDisk(1).mount(),
+                new StoreOptions(64 << 20, 1 << 20, 30_000, 64 << 20, 1, 0, 4, 1 << 20),
+                1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS);
+            KeyValueBuffer store = buffer.getKeyValueStore(STORE);
+            for (int run = 0; run < 3; run++) {
+                for (int card = 0; card < 1_000; card++) {
+                    store.put(ModelState.encode(card + "/" + run), new byte[20]);
+                }
+                StoreLifecycleTest.commit(process.store, buffer);
+                process.drainBackgroundWork();
+            }
+            assertThat(countReadsPerSeek(process, store)).isEqualTo(3);
+            scanAllCards(store);
+            process.drainBackgroundWork();
+            assertThat(countReadsPerSeek(process, store)).isEqualTo(1);
+            scanAllCards(store);
+            long operationCount = process.fileSystem.getOperationCount();
+            scanAllCards(store);
+            assertThat(process.fileSystem.getOperationCount()).isEqualTo(operationCount);
+        }
+    }
+
+    private static long countReadsPerSeek(StoreProcess process, KeyValueReader store) {
+        assertThat(store.scan(ModelState.encode("1"), null, 1)).hasSize(1);
+        long startCount = process.fileSystem.getOperationCount();
+        assertThat(store.scan(ModelState.encode("8"), null, 1)).hasSize(1);
+        return process.fileSystem.getOperationCount() - startCount;
+    }
+
+    private static void scanAllCards(KeyValueReader store) {
+        for (int card = 0; card < 1_000; card++) {
+            assertThat(store.scan(ModelState.encode(card + "/"), ModelState.encode(card + "/9"), 10))
+                    .hasSize(3);
         }
     }
 

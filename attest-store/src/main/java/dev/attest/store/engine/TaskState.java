@@ -41,7 +41,7 @@ final class TaskState implements StateReader, AutoCloseable {
         }
 
         @Override
-        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
+        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
             return List.of();
         }
     };

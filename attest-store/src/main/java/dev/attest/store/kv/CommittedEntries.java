@@ -31,6 +31,9 @@ final class CommittedEntries implements KeyValueReader {
     /** Limits the cache of a small store, which would otherwise fill with replaced versions. */
     private static final int MAX_CACHE_BYTES_PER_LIVE_BYTE = 16;
 
+    /** A smaller cache would be dropped after its first chunk. */
+    private static final long MIN_CHUNK_CACHE_BYTES = 64 << 10;
+
     final VersionLog log = new VersionLog();
     final VersionIndex index;
     final RunList runs;
@@ -40,6 +43,7 @@ final class CommittedEntries implements KeyValueReader {
     private long committedEnd = flushedEnd;
     private KeyOrder order;
     private long accountedBytes;
+    private boolean hasRangeScans;
 
     CommittedEntries(TableContext context, FileSystem fileSystem, long seed) {
         index = new VersionIndex(log, seed);
@@ -55,14 +59,16 @@ final class CommittedEntries implements KeyValueReader {
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
-        return openCursor(from, to, this::selectCommittedVersion).collectEntries(to, limit);
+    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+        return openCursor(from, to, this::selectCommittedVersion).collectEntries(to, limit, maxValueBytes);
     }
 
     /** Returns all committed entries. Other reads do not move the cursor; it is valid until the entries or runs change. */
     EntryCursor openIndependentCursor() {
         return new MergingCursor(List.of(
-                order.openCursor(Bytes.EMPTY, null, this::selectCommittedVersion), RunList.mergeRuns(runs.copyRuns())));
+                new KeyOrder(log, index, flushedEnd)
+                        .openCursor(Bytes.EMPTY, null, committedEnd, this::selectCommittedVersion),
+                RunList.mergeRuns(runs.copyRuns())));
     }
 
     /** Returns the committed entries from {@code from} on. Valid until the next read of this store. */
@@ -76,7 +82,9 @@ final class CommittedEntries implements KeyValueReader {
     }
 
     private EntryCursor openCursor(byte[] from, byte @Nullable [] to, LongUnaryOperator versionSelector) {
-        return runs.openCursor(order.openCursor(from, to, versionSelector), from);
+        hasRangeScans |= to != null;
+        // Sweeps and queues have no upper bound, and read each chunk once.
+        return runs.openCursor(order.openCursor(from, to, committedEnd, versionSelector), from, to != null);
     }
 
     /** Applies encoded entries. No uncommitted layer is open. */
@@ -187,6 +195,9 @@ final class CommittedEntries implements KeyValueReader {
             updateAccount();
         }
         runs.trimPages();
+        // Versions are evicted first. An excess that remains is that of the chunks of several stores.
+        long chunkBytes = hasRangeScans ? memory.getFairShareBytes() / 2 - 2 * memory.getExcessBytes() : 0;
+        runs.limitChunks(chunkBytes < MIN_CHUNK_CACHE_BYTES ? 0 : chunkBytes);
     }
 
     private long findLatestVersion(byte[] key) {
@@ -203,7 +214,7 @@ final class CommittedEntries implements KeyValueReader {
     }
 
     private void updateAccount() {
-        long byteCount = flushedEnd - log.getHead() + index.getMemoryBytes();
+        long byteCount = flushedEnd - log.getHead() + index.getMemoryBytes() + runs.getChunkBytes();
         if (byteCount != accountedBytes) {
             memory.reserve(byteCount - accountedBytes);
             accountedBytes = byteCount;

@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import java.util.ArrayList;
@@ -62,12 +63,12 @@ abstract class EntryCursor {
     }
 
     /** Returns the next {@code limit} live entries below {@code to}; null is unbounded. */
-    final List<Map.Entry<byte[], byte[]>> collectEntries(byte @Nullable [] to, int limit) {
+    final List<Map.Entry<byte[], byte[]>> collectEntries(byte @Nullable [] to, int limit, int maxValueBytes) {
         List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
         while (entries.size() < limit && advance() && (to == null || compareKey(to) < 0)) {
-            byte[] value = copyValue();
-            if (value != null) {
-                entries.add(Map.entry(copyKey(), value));
+            if (!isTombstone()) {
+                entries.add(Map.entry(
+                        copyKey(), Arrays.copyOfRange(array, keyEnd, keyEnd + Math.min(valueLength, maxValueBytes))));
             }
         }
         return entries;
@@ -83,6 +84,15 @@ abstract class EntryCursor {
         keyEnd = newKeyStart + keyLength;
         valueLength = newValueLength;
         return true;
+    }
+
+    /** Makes the next entry of {@code input}, in the encoding of {@link Entries}, the current one. */
+    final boolean readEntry(ByteReader input) {
+        int keyLength = input.readVarInt();
+        int valueTag = input.readVarInt();
+        int start = input.skip(keyLength);
+        input.skip(Math.max(0, valueTag - 1));
+        return setEntry(input.getArray(), start, keyLength, valueTag - 1);
     }
 
     final boolean setEntry(EntryCursor source) {

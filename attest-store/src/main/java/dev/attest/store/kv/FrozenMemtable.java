@@ -25,6 +25,9 @@ record FrozenMemtable(VersionLog log, long start, long end) {
                     for (int ahead = index; ahead < Math.min(addresses.length, index + BATCH_SIZE); ahead++) {
                         loadedSum += log.loadVersionStart(addresses[ahead]);
                     }
+                    for (int ahead = index; ahead < Math.min(addresses.length, index + BATCH_SIZE); ahead++) {
+                        loadedSum += log.loadVersionEnd(addresses[ahead]);
+                    }
                 }
                 log.verifyVersion(addresses[index]);
                 return setEntry(log, addresses[index++]);

@@ -1,26 +1,33 @@
 package dev.attest.store.kv;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the versions from one address on, as a B-tree of two levels. A key is inserted when a scan needs it, so that
- * writes pay nothing for order.
+ * writes pay nothing for order. A scan removes the tombstones that it passes, unless they hide an entry of the runs.
  */
 final class KeyOrder {
     private static final int MAX_LEAF_SIZE = 64;
+    private static final int BATCH_SIZE = 16;
 
     private final VersionLog log;
     private final VersionIndex index;
     private final long start;
+    private final long[] keyHashes = new long[BATCH_SIZE];
     private final List<SortedVersions> leaves = new ArrayList<>();
 
-    /** The first key of each leaf but the first. */
+    /** The lower bound of each leaf but the first. */
     private final SortedVersions root;
 
+    /** The versions that a later layer has replaced. Any other one that is not dead needs no lookup in the index. */
+    private final BitSet replaced = new BitSet();
+
     private long sortedEnd;
+    private boolean hasRemovedKeys;
 
     KeyOrder(VersionLog log, VersionIndex index, long start) {
         this.log = log;
@@ -33,32 +40,52 @@ final class KeyOrder {
 
     /**
      * Returns the keys from {@code from} up to {@code to}; null is unbounded. {@code versionSelector} maps the latest version
-     * of each to the visible one, or to an address below the head to skip it.
+     * of each to the visible one, or to an address below the head to skip it. The cursor can remove keys whose
+     * tombstones are below {@code committedEnd}, which invalidates other cursors.
      */
-    EntryCursor openCursor(byte[] from, byte @Nullable [] to, LongUnaryOperator versionSelector) {
+    EntryCursor openCursor(byte[] from, byte @Nullable [] to, long committedEnd, LongUnaryOperator versionSelector) {
         long end = log.getTail();
         for (long address = log.findVersion(sortedEnd, end);
                 address < end;
                 address = log.findNextVersion(address, end)) {
-            if (log.getPrevious(address) < start && !log.hasFlag(address, VersionLog.DEAD)) {
+            long previous = log.getPrevious(address);
+            if (previous >= start) {
+                replaced.set(getBitIndex(previous));
+            }
+            if ((previous < start || (hasRemovedKeys && log.getValueLength(previous) < 0))
+                    && !log.hasFlag(address, VersionLog.DEAD)) {
                 insertKey(address);
             }
         }
         sortedEnd = end;
-        return new LeafCursor(from, to, versionSelector);
+        return new LeafCursor(from, to, committedEnd, versionSelector);
+    }
+
+    /** No version is shorter than 8 bytes. */
+    private int getBitIndex(long address) {
+        return (int) ((address - start) >>> 3);
+    }
+
+    private boolean isLatest(long address) {
+        return !replaced.get(getBitIndex(address)) && !log.hasFlag(address, VersionLog.DEAD);
+    }
+
+    private int findLeaf(byte[] array, int keyStart, int keyEnd) {
+        int leafIndex = root.countKeysBelow(array, keyStart, keyEnd);
+        return root.hasKeyAt(leafIndex, array, keyStart, keyEnd) ? leafIndex + 1 : leafIndex;
     }
 
     private void insertKey(long address) {
         byte[] segment = log.getSegment(address);
         int keyStart = VersionLog.getKeyStart(address);
         int keyEnd = log.getValueStart(address);
-        int leafIndex = root.countKeysBelow(segment, keyStart, keyEnd);
+        int leafIndex = findLeaf(segment, keyStart, keyEnd);
         SortedVersions leaf = leaves.get(leafIndex);
         int position = leaf.countKeysBelow(segment, keyStart, keyEnd);
-        // The key is present if this version has replaced one of the open layer since the last scan.
-        if (position < leaf.getSize()
-                ? leaf.hasKeyAt(position, segment, keyStart, keyEnd)
-                : leafIndex < root.getSize() && root.hasKeyAt(leafIndex, segment, keyStart, keyEnd)) {
+        if (leaf.hasKeyAt(position, segment, keyStart, keyEnd)) {
+            if (log.hasFlag(leaf.getAddress(position), VersionLog.DEAD)) {
+                leaf.setAddress(position, address);
+            }
             return;
         }
         leaf.insertVersion(position, address);
@@ -73,9 +100,9 @@ final class KeyOrder {
 
     /** Looks up the keys in batches, so that their cache misses overlap. */
     private final class LeafCursor extends EntryCursor {
-        private static final int BATCH_SIZE = 16;
 
         private final byte @Nullable [] to;
+        private final long committedEnd;
         private final LongUnaryOperator versionSelector;
         private int leafIndex;
         private SortedVersions leaf;
@@ -83,10 +110,11 @@ final class KeyOrder {
         private int endPosition;
         private int loadedPosition;
 
-        LeafCursor(byte[] from, byte @Nullable [] to, LongUnaryOperator versionSelector) {
+        LeafCursor(byte[] from, byte @Nullable [] to, long committedEnd, LongUnaryOperator versionSelector) {
+            this.committedEnd = committedEnd;
             this.to = to;
             this.versionSelector = versionSelector;
-            leafIndex = root.countKeysBelow(from, 0, from.length);
+            leafIndex = findLeaf(from, 0, from.length);
             leaf = leaves.get(leafIndex);
             position = leaf.countKeysBelow(from, 0, from.length);
             findEndPosition();
@@ -99,17 +127,33 @@ final class KeyOrder {
                     loadBatch();
                 }
                 long first = leaf.getAddress(position++);
-                long latest = index.findVersion(
-                        log.getSegment(first),
-                        VersionLog.getKeyStart(first),
-                        log.getKeyLength(first),
-                        log.hashKey(first));
+                log.verifyVersion(first);
+                long latest = isLatest(first)
+                        ? first
+                        : index.findVersion(
+                                log.getSegment(first),
+                                VersionLog.getKeyStart(first),
+                                log.getKeyLength(first),
+                                log.hashKey(first));
                 long address = versionSelector.applyAsLong(latest);
-                if (address >= log.getHead()) {
+                if (latest < committedEnd && log.getValueLength(latest) < 0 && log.hasFlag(first, VersionLog.NEW)) {
+                    removePreviousKey();
+                } else if (address >= log.getHead()) {
                     return setEntry(log, address);
                 }
             }
             return false;
+        }
+
+        private void removePreviousKey() {
+            hasRemovedKeys = true;
+            leaf.removeVersion(--position);
+            endPosition--;
+            loadedPosition--;
+            if (leaf.getSize() == 0 && leaves.size() > 1) {
+                leaves.remove(leafIndex--);
+                root.removeVersion(Math.max(0, leafIndex));
+            }
         }
 
         private boolean enterNextLeaf() {
@@ -128,16 +172,24 @@ final class KeyOrder {
         }
 
         private void loadBatch() {
-            long[] keyHashes = new long[Math.min(BATCH_SIZE, endPosition - position)];
-            for (int offset = 0; offset < keyHashes.length; offset++) {
-                keyHashes[offset] = log.loadVersionStart(leaf.getAddress(position + offset));
+            loadedPosition = Math.min(endPosition, position + BATCH_SIZE);
+            for (int next = position; next < loadedPosition; next++) {
+                // Storing the result keeps the compiler from removing the load.
+                keyHashes[next - position] = log.loadVersionStart(leaf.getAddress(next));
             }
-            for (int offset = 0; offset < keyHashes.length; offset++) {
-                log.verifyVersion(leaf.getAddress(position + offset));
-                keyHashes[offset] = log.hashKey(leaf.getAddress(position + offset));
+            for (int next = position; next < loadedPosition; next++) {
+                keyHashes[next - position] = log.loadVersionEnd(leaf.getAddress(next));
             }
-            index.loadVersions(keyHashes, 0, keyHashes.length, keyHashes, new int[keyHashes.length]);
-            loadedPosition = position + keyHashes.length;
+            int replacedCount = 0;
+            for (int next = position; next < loadedPosition; next++) {
+                if (!isLatest(leaf.getAddress(next))) {
+                    log.verifyVersion(leaf.getAddress(next));
+                    keyHashes[replacedCount++] = log.hashKey(leaf.getAddress(next));
+                }
+            }
+            if (replacedCount > 1) {
+                index.loadVersions(keyHashes, 0, replacedCount, keyHashes, new int[replacedCount]);
+            }
         }
     }
 }

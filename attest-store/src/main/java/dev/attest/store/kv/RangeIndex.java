@@ -5,7 +5,6 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
-import java.util.Arrays;
 
 /** The first key, position and length of consecutive parts of a run. Immutable. */
 final class RangeIndex {
@@ -67,8 +66,7 @@ final class RangeIndex {
         int high = getCount() - 1;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            if (Arrays.compareUnsigned(image, getKeyOffset(middle), getKeyOffset(middle + 1), key, 0, key.length)
-                    <= 0) {
+            if (Entries.compareKeys(image, getKeyOffset(middle), getKeyOffset(middle + 1), key, 0, key.length) <= 0) {
                 low = middle;
             } else {
                 high = middle - 1;

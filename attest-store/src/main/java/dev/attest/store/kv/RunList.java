@@ -17,10 +17,14 @@ final class RunList {
     /** Reading this much in sequence takes about as long as the random reads of a thousand lookups. */
     private static final long MAX_PRELOAD_BYTES = 64 << 20;
 
+    /** Each seek in a run pays for merging this much. That takes about twice as long, but scans tend to continue. */
+    private static final int MERGED_BYTES_PER_SEEK = 1024;
+
     private final List<RunReader> readers = new ArrayList<>();
     private final TableContext context;
     private final FileSystem fileSystem;
     private final PageBudget pageBudget;
+    private final ChunkCache.Budget chunkBudget = new ChunkCache.Budget();
 
     RunList(TableContext context, FileSystem fileSystem) {
         this.fileSystem = fileSystem;
@@ -138,13 +142,25 @@ final class RunList {
     }
 
     /** Returns the entries from {@code from} on, below those of {@code overlay}. Valid until the next read of this list. */
-    EntryCursor openCursor(EntryCursor overlay, byte[] from) {
+    EntryCursor openCursor(EntryCursor overlay, byte[] from, boolean isCached) {
         List<EntryCursor> cursors = new ArrayList<>(readers.size() + 1);
         cursors.add(overlay);
         for (RunReader reader : readers) {
-            cursors.add(reader.seek(from));
+            cursors.add(reader.openCursor(from, isCached ? chunkBudget : null));
         }
         return new MergingCursor(cursors);
+    }
+
+    long getChunkBytes() {
+        return chunkBudget.usedBytes;
+    }
+
+    /** If the cached chunks exceed their new limit by a quarter, drops those of the oldest runs. */
+    void limitChunks(long limitBytes) {
+        chunkBudget.limitBytes = limitBytes;
+        for (int index = readers.size() - 1; index >= 0 && chunkBudget.usedBytes > limitBytes / 4 * 5; index--) {
+            readers.get(index).releaseChunks();
+        }
     }
 
     void trimPages() {
@@ -165,6 +181,10 @@ final class RunList {
         if (runCount > 1 && totalBytes > 3 * liveBytes + context.options().memtableBytes() / 16) {
             return new MergeJob(0, runCount);
         }
+        int scannedRunCount = countRunsWorthMergingForScans();
+        if (scannedRunCount > 1) {
+            return new MergeJob(0, scannedRunCount);
+        }
         int fanIn = context.options().mergeFanIn();
         for (int start = 0; start + fanIn <= runCount; start++) {
             long byteCount = getLength(start);
@@ -177,6 +197,18 @@ final class RunList {
             }
         }
         return runCount > 4 * fanIn ? new MergeJob(0, fanIn) : null;
+    }
+
+    /** No filter helps a scan, so it reads every run. Counts the newest runs whose avoidable seeks have paid for their merge. */
+    private int countRunsWorthMergingForScans() {
+        int runCount = 0;
+        long balanceBytes = 0;
+        for (int index = 0; index < readers.size(); index++) {
+            balanceBytes -= getLength(index);
+            runCount = balanceBytes >= 0 ? index + 1 : runCount;
+            balanceBytes += MERGED_BYTES_PER_SEEK * readers.get(index).getSeekCount();
+        }
+        return runCount;
     }
 
     /** Returns a job that reads the newest runs into the page cache, or null if there is none. */
@@ -258,6 +290,7 @@ final class RunList {
             int start = copyRuns().indexOf(inputs.get(0));
             List<RunReader> replaced = readers.subList(start, start + inputs.size());
             replaced.forEach(reader -> reader.getCache().releasePages());
+            replaced.forEach(RunReader::releaseChunks);
             replaced.clear();
             inputs.forEach(run -> pageBudget.updateDemand(-run.getPageBytes()));
             if (output != null) {

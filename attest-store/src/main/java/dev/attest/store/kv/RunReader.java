@@ -33,6 +33,8 @@ final class RunReader extends EntryCursor {
     private byte @Nullable [] seekKey;
 
     private int seekPosition;
+    private long seekCount;
+    private @Nullable ChunkCache chunkCache;
 
     /** {@code cacheBytes} returns how much of {@code memory} the pages may take. */
     RunReader(Run run, DoubleSupplier cacheBytes, @Nullable MemoryAccount memory) {
@@ -74,8 +76,28 @@ final class RunReader extends EntryCursor {
         return index == pageIndex ? page : cache.canGrow(index) ? null : cache.getPage(index);
     }
 
+    long getSeekCount() {
+        return seekCount;
+    }
+
     PageCache getCache() {
         return cache;
+    }
+
+    /** Like {@link #seek}, but counts the call, and uses the chunk cache unless {@code budget} is null. */
+    EntryCursor openCursor(byte[] key, ChunkCache.@Nullable Budget budget) {
+        seekCount++;
+        if (budget != null && chunkCache == null && !budget.isExhausted()) {
+            chunkCache = new ChunkCache(run, budget);
+        }
+        return budget != null && chunkCache != null && chunkCache.trySeek(key) ? chunkCache : seek(key);
+    }
+
+    void releaseChunks() {
+        if (chunkCache != null) {
+            chunkCache.releaseMemory();
+            chunkCache = null;
+        }
     }
 
     /** Moves before the first entry at or above {@code key}. */
@@ -96,11 +118,7 @@ final class RunReader extends EntryCursor {
             }
             readChunk(chunkIndex + 1);
         }
-        int keyLength = chunk.readVarInt();
-        int valueTag = chunk.readVarInt();
-        int keyStart = chunk.skip(keyLength);
-        chunk.skip(Math.max(0, valueTag - 1));
-        return setEntry(chunk.getArray(), keyStart, keyLength, valueTag - 1);
+        return readEntry(chunk);
     }
 
     /** Returns whether the filter of the current page admits the current entry. */

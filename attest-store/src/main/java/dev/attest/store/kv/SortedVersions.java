@@ -29,6 +29,11 @@ final class SortedVersions {
         return pairs[2 * index + 1];
     }
 
+    /** Replaces a version by another one of the same key. */
+    void setAddress(int index, long address) {
+        pairs[2 * index + 1] = address;
+    }
+
     /** Returns the number of keys below the one from {@code start} to {@code end} in {@code array}. */
     int countKeysBelow(byte[] array, int start, int end) {
         if (prefixLength > 0) {
@@ -61,7 +66,8 @@ final class SortedVersions {
     }
 
     boolean hasKeyAt(int index, byte[] array, int start, int end) {
-        return pairs[2 * index] == readDigit(array, start + prefixLength, end)
+        return index < size
+                && pairs[2 * index] == readDigit(array, start + prefixLength, end)
                 && log.hasKey(getAddress(index), array, start, end - start);
     }
 
@@ -75,6 +81,11 @@ final class SortedVersions {
             updatePrefix();
         }
         updateDigit(index);
+    }
+
+    void removeVersion(int index) {
+        System.arraycopy(pairs, 2 * index + 2, pairs, 2 * index, 2 * (--size - index));
+        prefixLength = size == 0 ? 0 : prefixLength;
     }
 
     /** Removes and returns the versions from {@code index} on. */

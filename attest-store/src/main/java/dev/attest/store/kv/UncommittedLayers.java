@@ -47,13 +47,18 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        loadVersion(key);
+        loadVersion(key, /* isAbsenceCached= */ true);
         return log.copyValue(lastAddress);
     }
 
     @Override
     public void prefetch(byte[] key) {
         prefetcher.announceKey(key);
+    }
+
+    @Override
+    public long estimateEntryCount() {
+        return openState.content.entryCount;
     }
 
     @Override
@@ -69,7 +74,7 @@ final class UncommittedLayers implements KeyValueBuffer {
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit) {
+    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
         requireOpen();
         boolean startsInEmptyRange = isInEmptyRange(from);
         byte[] start = startsInEmptyRange ? emptyTo : from;
@@ -77,11 +82,11 @@ final class UncommittedLayers implements KeyValueBuffer {
             return List.of();
         }
         List<Map.Entry<byte[], byte[]>> entries =
-                committed.openLatestCursor(start, to).collectEntries(to, limit);
+                committed.openLatestCursor(start, to).collectEntries(to, limit, maxValueBytes);
         if (!startsInEmptyRange) {
             emptyFrom = from.clone();
         }
-        emptyTo = !entries.isEmpty() ? entries.get(0).getKey() : to == null ? null : to.clone();
+        emptyTo = !entries.isEmpty() ? entries.get(0).getKey().clone() : to == null ? null : to.clone();
         return entries;
     }
 
@@ -146,10 +151,10 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     private void writeValue(byte[] key, byte[] value, int valueLength) {
         if (lastAddress < log.getHead() || !log.hasVerifiedKey(lastAddress, key, 0, key.length, lastKeyHash)) {
-            loadVersion(key);
+            loadVersion(key, /* isAbsenceCached= */ valueLength < 0);
         }
         long address = lastAddress;
-        int oldLength = log.getValueLength(address);
+        int oldLength = address == VersionLog.NONE ? -1 : log.getValueLength(address);
         if (oldLength < 0 && valueLength < 0) {
             return;
         }
@@ -164,7 +169,7 @@ final class UncommittedLayers implements KeyValueBuffer {
         if (isOpen) {
             log.setFlags(address, lastAddress == address ? flags : VersionLog.DEAD);
         }
-        if (isFirstChange) {
+        if (isFirstChange && oldLength >= 0) {
             openState.addVersion(log, address, lastKeyHash, -1);
         }
         log.setValue(lastAddress, lastKeyHash, value, 0);
@@ -173,8 +178,8 @@ final class UncommittedLayers implements KeyValueBuffer {
         }
     }
 
-    /** Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary. */
-    private void loadVersion(byte[] key) {
+    /** Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary, or to none. */
+    private void loadVersion(byte[] key, boolean isAbsenceCached) {
         requireOpen();
         List<byte[]> missingKeys = prefetcher.prepareLookup();
         if (!missingKeys.isEmpty()) {
@@ -188,7 +193,8 @@ final class UncommittedLayers implements KeyValueBuffer {
             address = committed.index.findVersion(key, 0, key.length, keyHash);
         }
         if (address == VersionLog.NONE) {
-            address = cacheValue(key, keyHash, committed.runs.findValue(key, keyHash));
+            byte[] value = committed.runs.findValue(key, keyHash);
+            address = value != null || isAbsenceCached ? cacheValue(key, keyHash, value) : VersionLog.NONE;
         }
         lastAddress = address;
         lastKeyHash = keyHash;

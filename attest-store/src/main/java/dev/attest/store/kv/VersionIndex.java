@@ -70,6 +70,9 @@ final class VersionIndex {
         for (int position = 0; position < foundCount; position++) {
             sum += log.loadVersionStart(addresses[position]);
         }
+        for (int position = 0; position < foundCount; position++) {
+            sum += log.loadVersionEnd(addresses[position]);
+        }
         loadedSum = sum;
         return to - from - foundCount;
     }

@@ -244,6 +244,14 @@ final class VersionLog {
                 + segment[Math.min(getOffset(address) + SMALL_VERSION_BYTES, SEGMENT_BYTES) - 1];
     }
 
+    /** Follows {@link #loadVersionStart}, and loads the cache lines at the ends of the key and the value. */
+    int loadVersionEnd(long address) {
+        byte[] segment = getSegment(address);
+        int keyEnd = getValueStart(address);
+        return segment[(keyEnd - 1) & (SEGMENT_BYTES - 1)]
+                + segment[(keyEnd + getValueLength(address) - 1) & (SEGMENT_BYTES - 1)];
+    }
+
     long hashKey(long address) {
         return Entries.hashKey(getSegment(address), getKeyStart(address), getKeyLength(address));
     }

@@ -90,6 +90,10 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.getDemandBytes();
     }
 
+    public long getFairShareBytes() {
+        return pool.getFairShareBytes();
+    }
+
     /** Returns the bytes to release until the pool is within its limit or this account within its fair share. */
     public synchronized long getExcessBytes() {
         return Math.max(0, Math.min(pool.getUsedBytes() - pool.getLimitBytes(), usedBytes - pool.getFairShareBytes()));

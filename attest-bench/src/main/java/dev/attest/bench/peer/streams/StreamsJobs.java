@@ -30,22 +30,31 @@ import org.apache.kafka.streams.state.WindowStore;
 
 /**
  * Runs a {@link JobKind} on Kafka Streams with exactly-once processing. Each argument is {@code name=value}: a property of
- * Kafka Streams or of the {@link JobSpec}, {@code job.in.memory=true} for stores on the heap, or {@code job.cache} to
- * override whether the stores have a record cache.
+ * Kafka Streams or of the {@link JobSpec}, or a flag that selects the stores: {@code job.in.memory}, {@code job.cache} or
+ * {@code job.window.store}.
  */
 public final class StreamsJobs {
     private static final Serde<String> TEXT = Serdes.String();
+
+    /** Up to this, the sums fit the record cache, where a key-value store is the faster one. */
+    private static final long MAX_CACHED_WINDOW_MS = 100_000;
 
     private final StreamsBuilder builder = new StreamsBuilder();
     private final JobSpec spec;
     private final boolean isInMemory;
     private final boolean isCached;
+    private final boolean hasWindowStore;
 
     private StreamsJobs(Map<String, String> arguments) {
         spec = JobSpec.extractFrom(arguments);
-        isInMemory = Boolean.parseBoolean(arguments.remove("job.in.memory"));
-        String cache = arguments.remove("job.cache");
-        isCached = cache == null ? spec.kind() != JobKind.SCANS : Boolean.parseBoolean(cache);
+        isInMemory = removeFlag(arguments, "job.in.memory", false);
+        hasWindowStore = removeFlag(arguments, "job.window.store", spec.windowMs() > MAX_CACHED_WINDOW_MS);
+        isCached = removeFlag(arguments, "job.cache", spec.kind() != JobKind.SCANS);
+    }
+
+    private static boolean removeFlag(Map<String, String> arguments, String name, boolean defaultValue) {
+        String text = arguments.remove(name);
+        return text == null ? defaultValue : Boolean.parseBoolean(text);
     }
 
     public static void main(String[] arguments) {
@@ -67,7 +76,10 @@ public final class StreamsJobs {
             case SCANS -> events.process(supplyProcessor(this::createVelocityRule), addWindowStore("recent"));
             case TIMERS ->
                 events.process(supplyProcessor(this::createTimeouts), addStore("deadlines"), addStore("timeouts"));
-            case WINDOWS, HOPPING -> events.process(supplyProcessor(this::createWindowedSums), addWindowStore("sums"));
+            case WINDOWS, HOPPING ->
+                hasWindowStore
+                        ? events.process(supplyProcessor(this::createWindowedSums), addWindowStore("sums"))
+                        : events.process(supplyProcessor(this::createKeyValueSums), addStore("sums"));
             case JOINS -> addJoin(events);
             case REPARTITION ->
                 events.selectKey((card, value) -> JobKind.getSecondField(value))
@@ -139,6 +151,32 @@ public final class StreamsJobs {
             for (long startMs = timeMs - timeMs % advanceMs; startMs > timeMs - sizeMs; startMs -= advanceMs) {
                 Long sum = sums.fetch(record.key(), startMs);
                 sums.put(record.key(), sum == null ? amount : sum + amount, startMs);
+            }
+        };
+    }
+
+    /** A sum has the key {@code end/card}. This store's cache is faster than a window store's, but closing costs a tombstone. */
+    private Consumer<Record<String, String>> createKeyValueSums(ProcessorContext<String, String> context) {
+        KeyValueStore<String, Long> sums = context.getStateStore("sums");
+        long sizeMs = spec.windowMs();
+        long advanceMs = spec.kind().getAdvanceMs(sizeMs);
+        scheduleRanges(context, advanceMs, (fromMs, toMs) -> {
+            try (var closed = sums.range(Long.toString(fromMs), Long.toString(toMs + 1))) {
+                closed.forEachRemaining(sum -> {
+                    int separator = sum.key.indexOf('/');
+                    long startMs = Long.parseLong(sum.key, 0, separator, 10) - sizeMs;
+                    sums.put(sum.key, null);
+                    context.forward(new Record<>(sum.key.substring(separator + 1), startMs + "," + sum.value, toMs));
+                });
+            }
+        });
+        return record -> {
+            long amount = Long.parseLong(JobKind.getFirstField(record.value()));
+            long timeMs = record.timestamp();
+            for (long endMs = timeMs - timeMs % advanceMs + sizeMs; endMs > timeMs; endMs -= advanceMs) {
+                String key = endMs + "/" + record.key();
+                Long sum = sums.get(key);
+                sums.put(key, sum == null ? amount : sum + amount);
             }
         };
     }
