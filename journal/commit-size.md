@@ -49,6 +49,25 @@ Simulated on the same keys with 1-byte and 2-byte codes, and not built:
 
 It saves 2.1 B, or 5%, and would bring week-old totals to 40.7 B. But no record could be decoded without it. Either each checkpoint also writes 75 KB, beside about 120 KB of new IDs, or each restart reads back to the dictionary's start, which lengthens the stall. The first guess was a gain above 10 B; packing within one commit had already taken most of that. Keys without a common prefix would gain more.
 
+## From 43 to 40 bytes
+
+Week-old totals still missed the target. Same method, but with version 4 UUIDs, as the load generator has, and 64 million earlier events per partition.
+
+| Step | Totals from zero | Totals of one week |
+| --- | --- | --- |
+| Before (from the first table) | 40.1 B | 42.8 B |
+| UUIDs without their 6 constant bits (0.75 B, calculated), and a sweep after 128 instead of 32 times the live size (about 1 B, calculated) | 39.0 B | 41.4 B |
+| Values that consist of varints, by bit width; an entry's header in 4 bits | 37.8 B | 39.8 B |
+| Only the suffix of each further affix | 37.5 B | 39.6 B (partitions: 37.7 to 40.2) |
+
+A real worker and broker, with 13 partitions, 9 million merchants from zero and 2% duplicates, wrote 13,996,517 bytes of segments for 389,764 checked events in 19,500 commits: 35.9 B per event.
+
+Of a week-old commit's 791 B, Kafka has 148, the UUIDs 305, the rest of the set 101, the totals 169 and the header 68. The CPU cost was below the noise of a loaded machine, where identical code varied by half.
+
+The rarer sweep makes a rebuild apply up to four times as many changes of totals. With 100,000 merchants that is under 1% of a rebuild of 100 million IDs, by calculation.
+
+Not built: decimal key suffixes as varints (0.3 B, calculated), the key prefix and affixes in the schema (1.2 B), and values as differences, for which a standby would have to read each old value.
+
 ## The schema
 
 A record without a schema names an offset to go back to. A copy has the schema in its manifest, so a restart reads nothing more. Rebuild starts are lowered to such offsets, so truncation never removes a needed schema. The simulation found that going back can land inside a record of several parts, which the decoder first took for damage.

@@ -7,7 +7,7 @@
 | Sweep all the time, at twice the rate of new data | By calculation, keeps 1.5 L to 3 L and writes 3 bytes per new byte. Not built |
 | **Wait for L/2 of new data plus a slack, then sweep at twice the rate** | Keeps 1.5 L to 3.5 L and writes 2 bytes per new byte. The floor for any rule is a peak of 2 L, since a sweep is needed until the next one ends. `SweepTest` checks a peak below 4 L |
 | Beside a windowed set, sweep when the last sweep is half as old as the window's first commit | Built first. A young job sweeps each time its history doubles: with 16 tasks of 560,000 keys, 44 B of changelog and up to 935 ns of sealing per event |
-| **Beside a windowed set, sweep when the store holds the rebuild start back, or after 32 L of new data** | 22 B and about 60 ns in the same run. The second condition adds 3% and keeps a replay of a small store short |
+| **Beside a windowed set, sweep when the store holds the rebuild start back, or after 32 L of new data** | 22 B and about 60 ns in the same run. The second condition added 3% and keeps a replay of a small store short. It is [now 128 L](commit-size.md#from-43-to-40-bytes) |
 
 The slack is 8 MiB. Pacing counts only new bytes: if swept bytes counted, two stores would trigger each other without end.
 
