@@ -28,6 +28,12 @@ On real processes (3 brokers, 6 workers, 72 tasks, results checked), shuffling a
 - **A short replay is not raced.** After a full restart, standbys that opened first overtook owners that needed 100 ms: 2,968 owner changes for 2,048 tasks. Now the owner has one failure timeout, and each task is placed once.
 - **The changelog is not reassigned** when the output topic is. That needs cluster permissions and would copy the whole changelog unasked.
 
+## Preferred leaders and replicas
+
+Tasks followed leaders that had stayed put for 30 s, but Kafka returns a broker's leadership up to five minutes after its restart, so one restart regrouped twice. They now follow the first replica, which removed that timer and one scope of the planner.
+
+The test of replica sets had assumed followers that shift by one per round. Kafka's controller shuffles the brokers instead, so 12 brokers have 55 pairs of followers per leader, with three tasks each, and equal sets are too rare to group by. A worker now takes the task that adds the fewest brokers. With 160 model workers, a transaction touches 5.6 of 12 brokers, and 6.4 while a tenth is down; 13 arbitrary tasks of one leader would touch 11. Giving whole groups of three brokers the same partitions would give 3.
+
 ## Start and failover
 
 | Change | Before | After |
