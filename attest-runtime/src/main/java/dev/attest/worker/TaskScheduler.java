@@ -43,6 +43,9 @@ final class TaskScheduler {
 
     private static final long MAX_IDLE_INTERVAL_MS = 1_000;
 
+    /** During a backlog rounds are frequent, and a step that only waits for its turn finds nothing in the CPU cache. */
+    private static final long BACKLOG_IDLE_INTERVAL_MS = 50;
+
     private enum Role {
         /** A turn is in proportion to the input lag, so that tasks with different rates catch up together. */
         RUNNING(16_000, 2_000),
@@ -126,6 +129,9 @@ final class TaskScheduler {
         entry.isWoken = false;
         entry.nextStepMs = loop.getNowMs()
                 + Math.min(MAX_IDLE_INTERVAL_MS, (entries.size() - MAX_POLLED_TASK_COUNT) / IDLE_STEPS_PER_MS);
+        if (entry.queuedRoles.contains(Role.BACKLOG)) {
+            entry.nextStepMs = Math.max(entry.nextStepMs, loop.getNowMs() + BACKLOG_IDLE_INTERVAL_MS);
+        }
         entry.stepTask();
         for (RoleQueue queue : queues) {
             if (entry.equals(queue.waiting.peekFirst())) {
