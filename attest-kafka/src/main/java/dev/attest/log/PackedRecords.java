@@ -42,6 +42,9 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
     private final List<String> topics = new ArrayList<>(1);
     private final List<Chunk> chunks = new ArrayList<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private @Nullable String lastTopic;
+    private int lastTopicIndex;
+    private int lastPartition;
     private int recordCount;
     private long packedBytes;
     private int markedChunkCount;
@@ -84,10 +87,8 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
             byte @Nullable [] key,
             byte @Nullable [] value,
             Header[] headers) {
-        int topicIndex = topics.indexOf(topic);
-        if (topicIndex < 0) {
-            topicIndex = topics.size();
-            topics.add(topic);
+        if (partition != lastPartition || !topic.equals(lastTopic)) {
+            selectPartition(topic, partition);
         }
         int maxRecordBytes = Math.toIntExact(RecordSpan.MAX_OVERHEAD_BYTES + computeContentBytes(key, value, headers));
         if (buffer.remaining() < maxRecordBytes) {
@@ -95,12 +96,21 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
             buffer = ByteBuffer.wrap(ReusedArrays.acquireArray(Math.max(maxRecordBytes, chunkBytes)));
             chunks.add(new Chunk(buffer, topics));
         }
-        RecordSpan.writeRecord(buffer, topicIndex, partition, timestampMs, key, value, headers);
-        if (!RecordSpan.startsWithPartition(buffer, topicIndex, partition)) {
-            chunks.get(chunks.size() - 1).isMixed = true;
-        }
+        RecordSpan.writeRecord(buffer, lastTopicIndex, partition, timestampMs, key, value, headers);
         recordCount++;
         packedBytes += maxRecordBytes;
+    }
+
+    private void selectPartition(String topic, int partition) {
+        if (!topics.contains(topic)) {
+            topics.add(topic);
+        }
+        lastTopic = topic;
+        lastTopicIndex = topics.indexOf(topic);
+        lastPartition = partition;
+        if (!chunks.isEmpty()) {
+            chunks.get(chunks.size() - 1).isMixed = true;
+        }
     }
 
     /** Makes the records so far safe from {@link #discardUnmarked}. */

@@ -56,10 +56,6 @@ public final class RecordSpan {
         end = index;
     }
 
-    static boolean startsWithPartition(ByteBuffer chunk, int topicIndex, int partition) {
-        return chunk.getInt(0) == topicIndex && chunk.getInt(Integer.BYTES) == partition;
-    }
-
     static void writeRecord(
             ByteBuffer chunk,
             int topicIndex,

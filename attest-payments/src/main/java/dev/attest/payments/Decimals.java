@@ -1,12 +1,7 @@
 package dev.attest.payments;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-
 /** Formats integers 8 digits at a time, so that their varying lengths cause few mispredicted branches. */
 final class Decimals {
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long WORD_RADIX = 100_000_000;
     private static final long[] POWERS_OF_TEN = new long[20];
 
@@ -29,11 +24,15 @@ final class Decimals {
 
     /** Fills the {@link #computeLength} bytes from {@code start} up to {@code end}, and overwrites up to 7 before them. */
     static void writeLong(long value, byte[] target, int start, int end) {
+        if (value >= 0 && value < WORD_RADIX) {
+            Words.putWord(target, end - Long.BYTES, formatWord(value));
+            return;
+        }
         long remaining = value;
         int index = end;
         do {
             index -= Long.BYTES;
-            WORDS.set(target, index, formatWord(Math.abs(remaining % WORD_RADIX)));
+            Words.putWord(target, index, formatWord(Math.abs(remaining % WORD_RADIX)));
             remaining /= WORD_RADIX;
         } while (remaining != 0);
         if (value < 0) {
@@ -43,7 +42,8 @@ final class Decimals {
 
     /** Splits {@code value} into 2, 4 and then 8 lanes. Each multiplication and shift divides all lanes at once. */
     private static long formatWord(long value) {
-        long quads = value / 10_000 | (value % 10_000) << 32;
+        long upper = (value * 109_951_163) >>> 40;
+        long quads = upper | (value - 10_000 * upper) << 32;
         long hundreds = ((quads * 5243) >>> 19) & 0x7F_0000_007FL;
         long pairs = hundreds | (quads - 100 * hundreds) << 16;
         long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;

@@ -49,11 +49,22 @@ public final class Identifiers {
         if (id.length == 0 || id.length > Payments.MAX_ID_BYTES) {
             return false;
         }
-        int combinedBits = 0;
-        for (byte value : id) {
-            combinedBits |= value;
+        return isAscii(id) || decodeUtf8(id) != null;
+    }
+
+    private static boolean isAscii(byte[] bytes) {
+        long combinedBits = 0;
+        if (bytes.length < Long.BYTES) {
+            for (byte value : bytes) {
+                combinedBits |= value;
+            }
+        } else {
+            for (int index = bytes.length - Long.BYTES; index > 0; index -= Long.BYTES) {
+                combinedBits |= Words.getWord(bytes, index);
+            }
+            combinedBits |= Words.getWord(bytes, 0);
         }
-        return combinedBits >= 0 || decodeUtf8(id) != null;
+        return (combinedBits & Words.HIGH_BITS) == 0;
     }
 
     /** Returns null for malformed UTF-8. */

@@ -1,8 +1,8 @@
 package dev.attest.payments;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import static dev.attest.payments.Words.HIGH_BITS;
+import static dev.attest.payments.Words.LOW_BITS;
+
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * journal/payment-parsing.md.
  */
 final class PlainPaymentScanner {
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long LOW_BITS = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int MAX_DIGITS = 18;
     private static final int NOT_PLAIN = -1;
     private static final byte[] PAYMENT_ID = "\"payment_id\"".getBytes(StandardCharsets.US_ASCII);
@@ -98,7 +95,7 @@ final class PlainPaymentScanner {
         }
         int index = start + 1;
         for (; index + Long.BYTES <= json.length; index += Long.BYTES) {
-            long word = (long) WORDS.get(json, index);
+            long word = Words.getWord(json, index);
             // The lowest set high bit marks the first byte that is above 127, below ' ', a quote or a backslash: a
             // borrow only ever sets bits above such a byte.
             long special = (word
@@ -122,6 +119,10 @@ final class PlainPaymentScanner {
     private static int findIntegerEnd(byte[] json, int start) {
         int firstDigit = getByte(json, start) == '-' ? start + 1 : start;
         int end = firstDigit;
+        if (end + Long.BYTES <= json.length) {
+            long values = Words.getWord(json, end) ^ ('0' * LOW_BITS);
+            end += Long.numberOfTrailingZeros((values | (values + (128 - 10) * LOW_BITS)) & HIGH_BITS) >>> 3;
+        }
         while (end < json.length && json[end] >= '0' && json[end] <= '9') {
             end++;
         }
@@ -133,11 +134,22 @@ final class PlainPaymentScanner {
 
     private static long parseInteger(byte[] json, int start, int end) {
         boolean isNegative = json[start] == '-';
-        long value = 0;
-        for (int index = isNegative ? start + 1 : start; index < end; index++) {
-            value = 10 * value + json[index] - '0';
+        int firstDigit = isNegative ? start + 1 : start;
+        // The field's name precedes the number, so a whole word ends at each digit.
+        int index = firstDigit + ((end - firstDigit - 1) & 7) + 1;
+        long value = parseDigits(Words.getWord(json, index - Long.BYTES) & (-1L << (Byte.SIZE * (firstDigit - index))));
+        for (; index < end; index += Long.BYTES) {
+            value = 100_000_000 * value + parseDigits(Words.getWord(json, index));
         }
         return isNegative ? -value : value;
+    }
+
+    /** Combines 8 digits into 4, 2 and then 1 number, so that the length of an amount causes no branch. */
+    private static long parseDigits(long word) {
+        long digits = word & (0x0F * LOW_BITS);
+        long pairs = (10 * digits + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
+        long quads = (100 * pairs + (pairs >>> 16)) & 0x0000_FFFF_0000_FFFFL;
+        return (10_000 * quads + (quads >>> 32)) & 0xFFFF_FFFFL;
     }
 
     /** Returns the length of the known, quoted name at {@code start}, which identifies it, or 0. */
@@ -155,7 +167,7 @@ final class PlainPaymentScanner {
     private static boolean isName(byte[] json, int start, byte[] name) {
         int lastWord = name.length - Long.BYTES;
         return start + name.length <= json.length
-                && (long) WORDS.get(json, start) == (long) WORDS.get(name, 0)
-                && (long) WORDS.get(json, start + lastWord) == (long) WORDS.get(name, lastWord);
+                && Words.getWord(json, start) == Words.getWord(name, 0)
+                && Words.getWord(json, start + lastWord) == Words.getWord(name, lastWord);
     }
 }

@@ -15,7 +15,13 @@ final class CallRevocation {
 
     /** After the user code that these methods call, they touch nothing outside their execution before the check. */
     private static final Set<String> CALLER_NAMES = Set.of(
-            "callProcessor", "prepareGroup", "deserializeRecord", "deserializeValue", "fireTimer", "closeWindow");
+            "callProcessor",
+            "deserializeGroup",
+            "prefetchGroup",
+            "deserializeRecord",
+            "deserializeValue",
+            "fireTimer",
+            "closeWindow");
 
     private volatile boolean isRevoked;
 

@@ -15,6 +15,8 @@ import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
@@ -40,7 +42,7 @@ final class InputRunner<K, V> {
     private final TaskScope scope;
     private final @Nullable DeadLetters deadLetters;
     /** For each of the queue's first records, its {@link InputRecord}, {@link Removal} or {@link Throwable}. */
-    private final ArrayDeque<Object> prepared = new ArrayDeque<>();
+    private ArrayDeque<Object> prepared = new ArrayDeque<>();
 
     private @Nullable Processor<K, V> processor;
     private boolean isPriorityDeclined;
@@ -103,7 +105,7 @@ final class InputRunner<K, V> {
     boolean processFirst() {
         Processor<K, V> current = getProcessor();
         if (prepared.isEmpty()) {
-            prepareGroup(current);
+            prefetchGroup(current, deserializeGroup());
         }
         Object outcome = prepared.removeFirst();
         if (outcome instanceof InputRecord<?, ?> record) {
@@ -145,7 +147,27 @@ final class InputRunner<K, V> {
         return processor;
     }
 
-    private void prepareGroup(Processor<K, V> current) {
+    /** A loop of its own, because a load of bytes that were just copied waits until they have reached the cache. */
+    @SuppressWarnings("unchecked") // deserializeGroup() adds no other InputRecord.
+    private void prefetchGroup(Processor<K, V> current, List<Object> outcomes) {
+        // A store into an old array costs a memory fence in G1.
+        prepared = new ArrayDeque<>(outcomes.size());
+        for (Object outcome : outcomes) {
+            if (outcome instanceof InputRecord<?, ?> record) {
+                try {
+                    callOffset = record.getOffset();
+                    current.prefetch((InputRecord<K, V>) record);
+                    callOffset = -1;
+                    scope.getTransaction().rethrowStoreInterruption();
+                } catch (Throwable cause) {
+                    outcome = abortCall(record.getOffset(), cause);
+                }
+            }
+            prepared.addLast(outcome);
+        }
+    }
+
+    private List<Object> deserializeGroup() {
         Deserializer<K> keys = binding.topic().keySerde().deserializer();
         Deserializer<V> values = binding.topic().valueSerde().deserializer();
         FetchedRecords records = queue.getRecords();
@@ -158,31 +180,32 @@ final class InputRunner<K, V> {
         RecordId held = scope.getFailurePolicy().getHeldRecord();
         long heldOffset = held != null && held.source().equals(topic) ? held.position() : -1;
         long groupBytes = 0;
+        List<Object> outcomes = new ArrayList<>(endIndex - queue.getFirstIndex());
         for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
             groupBytes += records.getValueLength(index);
             if (removal != null && records.getOffset(index) == removedOffset) {
-                prepared.addLast(removal);
+                outcomes.add(removal);
                 continue;
             }
             if (records.getOffset(index) == heldOffset) {
-                prepared.addLast(new TransientException(FailurePolicy.HOLD_REASON));
+                outcomes.add(new TransientException(FailurePolicy.HOLD_REASON));
                 continue;
             }
             if (records.getDefect() != null) {
-                prepared.addLast(new InvalidRecordException(records.getDefect()));
+                outcomes.add(new InvalidRecordException(records.getDefect()));
                 continue;
             }
             try {
                 callOffset = records.getOffset(index);
                 InputRecord<K, V> record = deserializeRecord(records, index, keys, values);
-                current.prefetch(record);
                 callOffset = -1;
                 scope.getTransaction().rethrowStoreInterruption();
-                prepared.addLast(record);
+                outcomes.add(record);
             } catch (Throwable cause) {
-                prepared.addLast(abortCall(records.getOffset(index), cause));
+                outcomes.add(abortCall(records.getOffset(index), cause));
             }
         }
+        return outcomes;
     }
 
     private InputRecord<K, V> deserializeRecord(
@@ -210,7 +233,7 @@ final class InputRunner<K, V> {
                 : values.deserialize(topic, headers, records.copyValue(index));
     }
 
-    @SuppressWarnings("unchecked") // prepareGroup() adds no other InputRecord.
+    @SuppressWarnings("unchecked") // deserializeGroup() adds no other InputRecord.
     private @Nullable Throwable callProcessor(Processor<K, V> current, InputRecord<?, ?> record) {
         scope.getOutputs().setDefaults(record.getTimestampMs(), record.getHeaders());
         scope.getTransaction().begin();

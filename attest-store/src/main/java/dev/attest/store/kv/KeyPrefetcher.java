@@ -37,10 +37,6 @@ final class KeyPrefetcher {
             lookupCount = 0;
             loadedCount = 0;
         }
-        if (keys.size() == keyHashes.length) {
-            keyHashes = Arrays.copyOf(keyHashes, Math.max(CHUNK_SIZE, 2 * keys.size()));
-        }
-        keyHashes[keys.size()] = Entries.hashKey(key);
         keys.add(key);
     }
 
@@ -53,7 +49,7 @@ final class KeyPrefetcher {
         return lookupCount < keys.size() && lookupCount == loadedCount ? loadChunks() : List.of();
     }
 
-    /** Follows each {@link #prepareLookup}, and returns the hash that {@code key} had when it was announced, or has now. */
+    /** Follows each {@link #prepareLookup}, and returns the hash that {@code key} had when its chunk was loaded, or has now. */
     long hashLookupKey(byte[] key) {
         if (lookupCount >= keys.size()) {
             return Entries.hashKey(key);
@@ -65,12 +61,23 @@ final class KeyPrefetcher {
         return keyHash;
     }
 
+    /** When a key is announced, it has often just been written, and a load would wait for that. */
+    private void hashKeys(int from, int to) {
+        if (to > keyHashes.length) {
+            keyHashes = Arrays.copyOf(keyHashes, from + CHUNK_SIZE);
+        }
+        for (int position = from; position < to; position++) {
+            keyHashes[position] = Entries.hashKey(keys.get(position));
+        }
+    }
+
     private List<byte[]> loadChunks() {
         List<byte[]> missingKeys = new ArrayList<>();
         int missingCount;
         do {
             int start = loadedCount;
             loadedCount = Math.min(keys.size(), start + CHUNK_SIZE);
+            hashKeys(start, loadedCount);
             missingCount = index.loadVersions(keyHashes, start, loadedCount, addresses, missingPositions);
             for (int missing = 0; missing < missingCount; missing++) {
                 missingKeys.add(keys.get(missingPositions[missing]));

@@ -9,9 +9,13 @@ import java.util.List;
  * (journal/rebuild.md). A released array is weakly reachable, so it counts against no budget. Thread-safe.
  */
 final class LargeArrays {
-    static final int MIN_REUSED_BYTES = 1 << 20;
+    static final int MIN_REUSED_BYTES = 512 << 10;
 
     private static final int MAX_DOUBLED_BYTES = 8 << 20;
+
+    /** With its header, an array of a power of two would take one more region of G1. */
+    private static final int HEADER_MARGIN_BYTES = 64;
+
     private static final List<WeakReference<byte[]>> RELEASED = new ArrayList<>();
 
     private LargeArrays() {}
@@ -21,7 +25,7 @@ final class LargeArrays {
         if (byteCount < MIN_REUSED_BYTES) {
             return new byte[byteCount];
         }
-        int length = roundUpLength(byteCount);
+        int length = roundUpLength(Math.addExact(byteCount, HEADER_MARGIN_BYTES)) - HEADER_MARGIN_BYTES;
         synchronized (RELEASED) {
             RELEASED.removeIf(reference -> reference.refersTo(null));
             for (int index = RELEASED.size() - 1; index >= 0; index--) {
