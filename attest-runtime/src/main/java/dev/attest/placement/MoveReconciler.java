@@ -120,6 +120,7 @@ final class MoveReconciler {
                 && receiver.isAvailable()
                 && !receiver.isBlocked(assignment.task)
                 && !receiver.missesBroker()
+                && !receiver.isReceivingFiles()
                 && receiver.reports(assignment.task, CopyReport::isCaughtUpStandby);
     }
 

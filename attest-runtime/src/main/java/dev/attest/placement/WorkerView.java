@@ -60,6 +60,11 @@ record WorkerView(
         return !reachability.unreachable().isEmpty();
     }
 
+    /** A transfer of files uses all of a core, but not for long. */
+    boolean isReceivingFiles() {
+        return copies.values().stream().anyMatch(copy -> copy.transfer() != null);
+    }
+
     boolean isBlocked(TaskView task) {
         return !blockedPartitions.isEmpty() && blockedPartitions.contains(task.partition());
     }

@@ -18,6 +18,7 @@ public final class DiskSpace {
     private final StateDirectory directory;
     private final Clock clock;
     private long stateBytes;
+    private long reservedBytes;
     private long nextSampleMs = Long.MIN_VALUE;
     private boolean isDeletionPermitted;
     private boolean hasRoomForStandby = true;
@@ -43,6 +44,20 @@ public final class DiskSpace {
     synchronized boolean hasRoomForStandby() {
         sampleIfDue();
         return hasRoomForStandby;
+    }
+
+    /** Reserves space for a transfer, unless all transfers together would leave too little for a standby's rebuild. */
+    synchronized boolean tryReserveBytes(long byteCount) {
+        long addedBytes = reservedBytes + byteCount;
+        boolean hasRoom = directory.getFreeBytes() - addedBytes >= (stateBytes + addedBytes) / STANDBY_DIVISOR;
+        if (hasRoom) {
+            reservedBytes = addedBytes;
+        }
+        return hasRoom;
+    }
+
+    synchronized void releaseBytes(long byteCount) {
+        reservedBytes -= byteCount;
     }
 
     private void sampleIfDue() {

@@ -7,6 +7,7 @@ import dev.attest.log.LogException;
 import dev.attest.protocol.Follower;
 import dev.attest.runtime.Backoff;
 import dev.attest.store.StoreException;
+import dev.attest.store.TransferProgress;
 import dev.attest.transfer.CheckpointClient;
 import dev.attest.transfer.Transfer;
 import dev.attest.transfer.TransferException;
@@ -43,6 +44,8 @@ final class PeerCopySource {
     private @Nullable Transfer transfer;
     private long restoreStartMs = Long.MAX_VALUE;
     private long nextAttemptMs = Long.MIN_VALUE;
+    private long firstAttemptMs;
+    private long reservedBytes;
     private int refusalCount;
     private int attemptCount;
     private int failureCount;
@@ -108,6 +111,9 @@ final class PeerCopySource {
             host.scheduleStep(MIN_RETRY_DELAY_MS);
             return;
         }
+        if (attemptCount == 0) {
+            firstAttemptMs = host.getNowMs();
+        }
         WorkerId source = sources.get(attemptCount++ % sources.size());
         CheckpointClient client = new CheckpointClient(context.transfers(), source, partition, host.createId(), host);
         attempt = new Attempt(client, client.pinCheckpoint(copy.getChangelogOffset(), maxBytes), host.getNowMs());
@@ -126,10 +132,12 @@ final class PeerCopySource {
 
     /** An empty copy waits briefly, since a rebuild would compete with the transfer that discards it. */
     private boolean isAwaitingOffer(TaskHost host) {
+        long timeoutMs = context.settings().progressTimeoutMs() / 5;
+        // After a restart, the first attempt has to wait until the peer port opens.
         return failureCount == 0
                 && !copy.isDamaged()
                 && copy.getLastCommit() == null
-                && !host.hasReached(restoreStartMs + context.settings().progressTimeoutMs() / 5)
+                && !host.hasReached(attemptCount == 0 ? restoreStartMs + 2 * timeoutMs : firstAttemptMs + timeoutMs)
                 && refusalCount < listSources().size();
     }
 
@@ -155,13 +163,8 @@ final class PeerCopySource {
         long elapsedMs = host.getNowMs() - current.startMs();
         try {
             if (transfer == null) {
-                mayHaveReceivedFiles = true;
-                follower.reset();
-                transfer = new Transfer(
-                        current.client(),
-                        current.offer().join(),
-                        follower.getChangelog(),
-                        manifest -> copy.receiveCheckpoint(manifest, host));
+                transfer = startTransfer(current, follower, host);
+                reserveDiskSpace(transfer.getProgress());
             }
             // The changelog must take over before placement takes the copy for a stuck one. An owner's input waits.
             if (!transfer.poll(context.settings().progressTimeoutMs() / (isOwner ? 10 : 3))) {
@@ -193,6 +196,25 @@ final class PeerCopySource {
             }
         }
         return false;
+    }
+
+    private Transfer startTransfer(Attempt current, Follower follower, TaskHost host) {
+        mayHaveReceivedFiles = true;
+        follower.reset();
+        return new Transfer(
+                current.client(),
+                current.offer().join(),
+                follower.getChangelog(),
+                manifest -> copy.receiveCheckpoint(manifest, host));
+    }
+
+    /** A transfer fills a disk faster than {@link DiskSpace} samples it, and running tasks must not fail for that. */
+    private void reserveDiskSpace(TransferProgress progress) {
+        long missingBytes = progress.totalBytes() - progress.receivedBytes();
+        if (!context.diskSpace().tryReserveBytes(missingBytes)) {
+            throw new StoreException("its " + missingBytes + " bytes would leave too little free disk space", null);
+        }
+        reservedBytes = missingBytes;
     }
 
     /** Ends the transfer, if any. Its complete files stay for the next one. */
@@ -232,6 +254,8 @@ final class PeerCopySource {
             transfer.close();
             transfer = null;
             copy.setTransferProgress(null);
+            context.diskSpace().releaseBytes(reservedBytes);
+            reservedBytes = 0;
         }
     }
 }

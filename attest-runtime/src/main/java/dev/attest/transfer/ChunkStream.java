@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests a window of chunks within the limits of both sides, and writes them in order. A failed request is repeated. */
 final class ChunkStream implements AutoCloseable {
-    private static final int WINDOW_CHUNK_COUNT = 4;
+    private static final int WINDOW_CHUNK_COUNT = 2;
 
     /** A longer pause would look like a stuck copy, so the source's limit cannot slow a target below about 0.7 MB/s. */
     private static final int MAX_PAUSE_MS = 3_000;

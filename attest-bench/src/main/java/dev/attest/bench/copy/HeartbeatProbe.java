@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -36,11 +35,11 @@ final class HeartbeatProbe implements CopyProbe {
 
     @Override
     public State readState(int workerIndex) {
-        ConsumerRecords<byte[], byte[]> records;
-        do {
-            records = consumer.poll(Duration.ofMillis(2));
-            records.forEach(this::addRecord);
-        } while (!records.isEmpty());
+        consumer.endOffsets(consumer.assignment()).forEach((partition, endOffset) -> {
+            while (consumer.position(partition) < endOffset) {
+                consumer.poll(Duration.ofMillis(10)).forEach(this::addRecord);
+            }
+        });
         Heartbeat last = lastReports.get(Deployment.getWorkerName(workerIndex));
         List<CopyReport> copies = last == null
                 ? List.of()

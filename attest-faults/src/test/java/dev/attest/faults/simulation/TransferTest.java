@@ -86,6 +86,74 @@ class TransferTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void workerGetsNoTaskWhileItReceivesFiles() {
+        startSource();
+        startTarget(getSourceBytes() / 20);
+        runFor(15_000);
+        assertThat(listTargetCopies())
+                .anyMatch(copy -> copy.transfer() != null)
+                .anyMatch(CopyReport::isCaughtUpStandby)
+                .noneMatch(copy -> copy.phase() == PhaseName.RUNNING);
+
+        runFor(30_000);
+        assertThat(listTargetCopies()).anyMatch(copy -> copy.phase() == PhaseName.RUNNING);
+    }
+
+    @Test
+    void damagedTaskIsTransferredAfterARestart() {
+        startSource();
+        startTarget(UNLIMITED);
+        runFor(20_000);
+        killTarget();
+        listTargetFiles().stream()
+                .filter(file -> file.endsWith("3/MANIFEST"))
+                .forEach(file -> getMachine(1).getDisk().device().writeFile(file, new byte[1]));
+        getMachine(1).getDisk().damagedPartitions().add(3);
+        startTarget(UNLIMITED);
+        runFor(20_000);
+
+        assertThat(wipes).hasSize(1);
+        wipes.clear();
+        assertCopiesAreComplete(taskCount + 1);
+        assertThat(lowestReplayedSequence).isGreaterThan(1);
+    }
+
+    @Test
+    void transferResumesAfterARestartOfTheTarget() {
+        taskCount = 1;
+        startSource();
+        producer.stop();
+        runFor(60_000);
+        startTarget(getSourceBytes() / 5);
+        while (listTargetFiles().stream().noneMatch(file -> file.toString().endsWith(".run"))) {
+            runFor(1);
+        }
+        killTarget();
+        assertThat(listTargetFiles()).noneMatch(file -> file.endsWith("MANIFEST"));
+        startTarget(UNLIMITED);
+        runFor(20_000);
+
+        assertThat(receivedBytes).isLessThan(getSourceBytes());
+        assertCopiesAreComplete(1);
+    }
+
+    @Test
+    void transfersTogetherDoNotFillTheDisk() {
+        startSource();
+        producer.stop();
+        long capacityBytes = getSourceBytes() / 2;
+        getMachine(1).getDisk().device().setCapacityBytes(capacityBytes);
+        startTarget(capacityBytes / 8);
+        runFor(3_000);
+
+        assertThat(listTargetCopies().stream()
+                        .filter(copy -> copy.transfer() != null)
+                        .mapToLong(copy -> copy.transfer().totalBytes())
+                        .sum())
+                .isBetween(1L, capacityBytes * 8 / 9);
+    }
+
+    @Test
     void transferResumesAfterLostConnections() {
         startSource();
         startTarget(getSourceBytes() / 10);
@@ -120,6 +188,7 @@ class TransferTest extends LoadedFleetTestBase {
 
     @Test
     void stoppingOwnerWaitsForATransferThatOutlastsItsTimeout() {
+        taskCount = 2;
         startSource();
         producer.stop();
         startTarget(getSourceBytes() / 70);
@@ -220,8 +289,7 @@ class TransferTest extends LoadedFleetTestBase {
         runFor(100_000);
         startTarget(UNLIMITED);
         runFor(20_000);
-        getMachine(1).setEnabled(false);
-        getMachine(1).crash(false);
+        killTarget();
         runFor(absenceMs);
         publishedCount = 0;
         startTarget(UNLIMITED);
@@ -321,6 +389,11 @@ class TransferTest extends LoadedFleetTestBase {
     private void startTarget(long bytesPerSecond) {
         configureMachine(1, bytesPerSecond);
         getMachine(1).setEnabled(true);
+    }
+
+    private void killTarget() {
+        getMachine(1).setEnabled(false);
+        getMachine(1).crash(false);
     }
 
     private void configureMachine(int index, long bytesPerSecond) {

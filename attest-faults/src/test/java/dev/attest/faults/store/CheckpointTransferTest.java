@@ -58,6 +58,7 @@ class CheckpointTransferTest {
         new RandomWorkload(source, populated.log(), 5, 300).runCommits(200);
         source.drainBackgroundWork();
 
+        assertThat(populated.disk().listFiles()).containsAll(pinnedFiles);
         assertThat(runTransfer()).isEqualTo(pin.getByteCount());
 
         assertTargetHasTheCheckpoint();

@@ -18,7 +18,7 @@ final class ChunkWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkWriter.class);
 
     /** Limits dirty pages, behind which the syncs of checkpoints would wait. */
-    private static final int SYNC_INTERVAL_BYTES = 64 * FileChunk.MAX_BYTES;
+    private static final int SYNC_INTERVAL_BYTES = 32 * FileChunk.MAX_BYTES;
 
     private final TaskDirectory directory;
     private final List<FileReference> files;

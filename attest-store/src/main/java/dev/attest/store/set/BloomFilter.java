@@ -80,6 +80,16 @@ final class BloomFilter {
         return result != 0;
     }
 
+    /** Tests {@code hash} against all words of its line. */
+    static boolean testWords(long[] words, long hash) {
+        long selector = getSelector(hash);
+        long result = 1;
+        for (int word = 0; word < WORDS_PER_LINE; word++) {
+            result &= words[word] >>> (selector >>> (word * SELECTOR_BITS_PER_WORD));
+        }
+        return result != 0;
+    }
+
     /** Returns the bit index for each word, from the lowest bits up. */
     static long getSelector(long hash) {
         return (hash * 0x9E3779B97F4A7C15L) >>> 16;

@@ -46,8 +46,13 @@ final class BucketDigests {
     }
 
     void addEntry(long hash, long stamp) {
+        addTerm(PairHasher.getDigestTerm(hash, stamp), stamp);
+    }
+
+    /** Adds an entry whose digest term is known. */
+    void addTerm(long digestTerm, long stamp) {
         if (stamp >= layout.floor()) {
-            addToBucket(stamp >> layout.widthBits(), 1, PairHasher.getDigestTerm(hash, stamp));
+            addToBucket(stamp >> layout.widthBits(), 1, digestTerm);
         }
     }
 
@@ -88,7 +93,11 @@ final class BucketDigests {
     }
 
     private void addToBucket(long index, long count, long digest) {
-        if (length == 0 || values[lastPosition] != index) {
+        // A run's entries have stamps in random order, and its buckets usually have no gaps.
+        long densePosition = (index - values[0]) * STRIDE;
+        if (densePosition >= 0 && densePosition < length && values[(int) densePosition] == index) {
+            lastPosition = (int) densePosition;
+        } else if (length == 0 || values[lastPosition] != index) {
             selectBucket(index);
         }
         values[lastPosition + 1] += count;

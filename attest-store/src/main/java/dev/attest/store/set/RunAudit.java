@@ -2,6 +2,7 @@ package dev.attest.store.set;
 
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
+import dev.attest.store.io.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ final class RunAudit {
     private final int columnMask;
     private final CachedBlock filterBlock = new CachedBlock();
     private final CachedBlock combinedBlock = new CachedBlock();
+    private final long[] lineWords = new long[BloomFilter.WORDS_PER_LINE];
+    private int lineIndex = -1;
 
     private RunAudit(Run run, PairHasher hasher, @Nullable CombinedFilter combined) {
         this.run = run;
@@ -63,7 +66,7 @@ final class RunAudit {
                 throw describeContradiction();
             }
             if (digests != null) {
-                digests.addEntry(entry.hash, entry.stamp);
+                digests.addTerm(entry.digestTerm, entry.stamp);
             }
             if (!entry.advance()) {
                 return false;
@@ -74,10 +77,10 @@ final class RunAudit {
 
     private boolean passesFilters(long hash) {
         int line = BloomFilter.getLine(hash, layout.filterLineCount());
-        byte[] lines = filterBlock.readBlock(
-                run.getFile(), (long) layout.dataBlockCount() + line / BloomFilter.LINES_PER_BLOCK);
-        int offset = line % BloomFilter.LINES_PER_BLOCK * BloomFilter.LINE_BYTES;
-        if (!BloomFilter.testLine(lines, offset, BloomFilter.WORDS_PER_LINE, hash)) {
+        if (line != lineIndex) {
+            readLine(line);
+        }
+        if (!BloomFilter.testWords(lineWords, hash)) {
             return false;
         }
         return combined == null
@@ -86,6 +89,16 @@ final class RunAudit {
                                 combinedBlock.readBlock(combined.getFile(), combined.getBlockIndex(hash)),
                                 columnMask)
                         != 0;
+    }
+
+    private void readLine(int line) {
+        long blockIndex = (long) layout.dataBlockCount() + line / BloomFilter.LINES_PER_BLOCK;
+        byte[] block = filterBlock.readBlock(run.getFile(), blockIndex);
+        int offset = line % BloomFilter.LINES_PER_BLOCK * BloomFilter.LINE_BYTES;
+        for (int word = 0; word < lineWords.length; word++) {
+            lineWords[word] = Bytes.getLong(block, offset + Long.BYTES * word);
+        }
+        lineIndex = line;
     }
 
     private CorruptionException describeContradiction() {

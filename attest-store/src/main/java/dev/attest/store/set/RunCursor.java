@@ -19,6 +19,7 @@ final class RunCursor {
     final byte[] array;
     long hash;
     long stamp;
+    long digestTerm;
     int shape;
     int memberOffset;
     int keyCode;
@@ -61,7 +62,8 @@ final class RunCursor {
             throw new CorruptionException("entry " + entryCount + " of " + getFileName() + " is out of hash order");
         }
         entryCount++;
-        digest += PairHasher.getDigestTerm(hash, stamp);
+        digestTerm = PairHasher.getDigestTerm(hash, stamp);
+        digest += digestTerm;
         return true;
     }
 
