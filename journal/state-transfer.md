@@ -1,26 +1,78 @@
 # Copying state from a peer
 
 **Problem.** A [rebuild through Kafka](rebuild.md) reaches about 2 million IDs/s on one core, and its formats allow 12
-million at best. The target for a new copy was 10 million. Runs are immutable, so a peer can send them as they are.
+million at best. The target for a new copy is 10 million, from the start of the process. Runs are immutable, so a peer can
+send them as they are. The [manual](../docs/state-transfer.md) describes the result.
 
-The options below were weighed by reasoning, not measured.
+## Two designs
 
-| Question | Chosen | Rejected |
-| --- | --- | --- |
-| When files are hashed | While they are sent: the SHA-256 of each 256 KiB chunk, combined per file and then with the manifest. No format changes, and files of version 1 need nothing | At each flush and merge, which costs every write for a rare event. Before sending, which reads a slow disk twice |
-| When the anchor is committed | On request, after the last chunk, as a task attribute of one commit. An idle task writes an empty commit | With every checkpoint: each anchor is a commit that needs another checkpoint |
-| Whether the state digest suffices | No. It does not cover the sweep state or the list that locates the rebuild start, and a wrong one would truncate records that are needed. The anchor covers the whole manifest | Without an anchor, standbys could be sources too |
-| Waiting for a peer | The rebuild runs until an offer arrives, and is then discarded | A timeout first, which slows every rebuild behind a firewall |
-| A forked source | Its commit is compared with the log before any file is read | The usual verdict after publishing, which would halt every copy of the task |
-| Repeated failures | The delay before another transfer doubles, until a rebuild fits into it | A fixed delay: each attempt discards the rebuild, which could then never end |
+The first passed its simulated tests and was then largely replaced.
 
-**Roofline, estimated.** At about 23 bytes per ID, 10 million IDs/s are 230 MB/s, or 100 ns per ID on the target. SHA-256
-at an assumed 1.5 GB/s takes 15 ns, file writes 15, and each pass that hashes entries and tests filters about 25; the
-audit makes two. The peer network's encryption was measured at 340 MB per CPU-second or more once compiled, which is up to
-68 ns. The sum of about 150 ns would miss the target, so a single audit pass and the cost of encryption come first. A
-disk of 125 MB/s allows 5.4 million IDs/s before any verification read.
+| Question | First | Now | Why |
+| --- | --- | --- | --- |
+| Where the files go | Into a wiped directory | Beside the copy's own; one rename of the manifest replaces the state | The wipe needed an exception in `IntactDiskIsNotRebuilt`, lost the rebuild at each failed attempt, and could neither resume nor serve a copy that is behind |
+| What proves the files | SHA-256 of each chunk on both sides, then the audit | The audit alone | A wrong filter has a right hash, so every entry is checked against the commit's digests anyway. Without hashes, files of an earlier attempt or of the copy itself need no transfer |
+| The anchor | An attribute of the owner's next commit, after the last chunk | A record outside any transaction, at the pin | It leaves the commit path alone, a standby can write it, and a transfer survives a handover |
+| Waiting for an offer | Rebuild meanwhile | An empty copy waits up to 2 s | The rebuild would share one core with the first TLS handshake, and be discarded |
+| Transfer or replay | By the share of missing offsets | By bytes, extrapolated from 1 s of replay | An import has few, large commits, so half a minute of small ones would have counted as a third of the state |
 
-**Found on the way.** The deep verification of a key-value store recomputes its digest, but does not check that the
-filters and indexes lead to each entry. The patch adds that check.
+**Why there is an anchor at all.** The state digest does not cover the sweep state or the marks that locate the rebuild
+start, and wrong ones would truncate records that are needed. The anchor shows that a process that may write the changelog
+states them. It cannot show that they are right; a promoted standby commits the same fields unchecked. Resetting the marks
+to the logged rebuild start would need no trust, but stops truncation for a whole window after every transfer.
 
-**Wrong guess.** That the settings could be in the transfer's package. That made a package cycle through the configuration.
+## Roofline
+
+All figures are from a shared machine at a load average of 20 to 190 on 32 virtual cores, where the same loop varied by a
+factor of 1.5. An ID has 23.4 bytes, and the target allows 100 ns.
+
+| Part, on the target | ns per ID, first profile | Later | Floor |
+| --- | --- | --- | --- |
+| Audit | 65 | 27 alone | about 10: one XXH3, one digest term, eight filter bits |
+| TLS and the socket | 53 | 32 alone | about 15: GHASH takes 7, AES 2, the rest is copies |
+| Writing and syncing | 12 | 12 | a local `cp` and `sync` takes 21 of wall time |
+| Loading filters | 4 | 4 | |
+| Start, compilers, warm-up of the first standby | 10 s in all | 7 s in all | |
+
+| Change | Gain by itself |
+| --- | --- |
+| One audit pass with one filter block in memory, instead of three passes | not measured alone |
+| A bucket's position computed from its index. Stamps are in random order, so the binary search mispredicted | audit 55 to 35 ns |
+| The filter line kept as words, and the digest term computed once | audit 36 to 27 ns |
+| Early compilation of the three callers of the cipher's intrinsics, instead of the whole provider | first 200 MB: 2.9 to 1.3 CPU seconds |
+| 2 connections instead of 8 | first 200 MB: 1.3 to 0.9 CPU seconds |
+| No handover to a worker that receives files; chunks of 480 instead of 256 KiB | measured only together with others |
+| *Rejected:* decoding a block into arrays, with one tight loop for each check | under 5% |
+| *Rejected:* a buffer below TLS, to save two system calls per record | none |
+| *Not built:* 16-byte encryptions until the intrinsic is in use | first 200 MB: 2.7 to 1.3 CPU seconds with default JVM options; little with the launcher's |
+
+**Intrinsics.** AES and GHASH use the processor's instructions only in callers that C2 has compiled: 8 KiB take 130 µs
+before and 4 µs after. With default options that needs about 11,000 calls, which are 180 MB of TLS records.
+
+## Results
+
+`attest bench copy` at 2,500 events/s, with 100,000 merchants unless noted. Seconds from the start of the process.
+
+| IDs | Transfer | Changelog only | 0.1.0 | Kafka Streams | Local `cp` |
+| --- | --- | --- | --- | --- | --- |
+| 5 million | 7.1, 7.5 | 13.5, 17.3 | 7.5, 7.7 | 34, 34 | 0.3 |
+| 100 million, first version of this design | 23, 36, 39 | | | | |
+| 100 million | 18.9, 18.9, 19.4 | | | | 2.1 |
+
+**The target is missed on this machine:** 5.3 million IDs/s with 100 million IDs. The fixed part decides for small state.
+Most of it is the [warm-up](handover.md) and its compilation, for which the first `STANDBY` report waits. Reporting a copy
+as caught up first, and delaying only its handover, would remove that from this figure; it needs another field in the
+heartbeat, and rolling restarts would have to wait for that field. Untried: reusing the arrays of responses.
+
+## Found by the tests
+
+- When a source died, each queued task waited for a timeout of its own, two at a time. One timeout now fails them all.
+- A source's rate limit had no effect on checkpoints of one window of chunks, because the next stream did not inherit the pause.
+- A new owner kept the files of its failed transfer.
+- The test of a stopping owner passed without the rule that it tests: of 12 tasks, one always finished in time.
+
+## Wrong guesses
+
+- That TLS is the largest part. The audit was, and the compilers took as much as TLS.
+- That lower thresholds for the cipher's whole package help. C2 then also compiles the Java code that the intrinsics replace.
+- That the settings could be in the transfer's package. That made a package cycle through the configuration.
