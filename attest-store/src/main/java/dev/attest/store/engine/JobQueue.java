@@ -38,6 +38,11 @@ final class JobQueue {
     /** Merges and scrubs wait for this fraction of the checkpoint interval: a restart needs the CPU and the disk. */
     private static final int START_DELAY_DIVISOR = 6;
 
+    /** However small, a merge syncs a run and a manifest, and deletes files. */
+    private static final int MAX_MERGES_PER_SECOND = 40;
+
+    private static final int MAX_MERGE_BURST = 8;
+
     private record Entry(BackgroundJob job, Priority priority, long costBytes) {}
 
     private final Executor executor;
@@ -172,6 +177,8 @@ final class JobQueue {
         /** Negative after a large job, which delays the next one. At most one second of the rate. */
         private double creditBytes;
 
+        private double creditJobCount = MAX_MERGE_BURST;
+
         Lane(Priority priority, int maxRunningCount, long bytesPerSecond, long startDelayMs) {
             this.priority = priority;
             this.maxRunningCount = maxRunningCount;
@@ -180,6 +187,8 @@ final class JobQueue {
         }
 
         void addCredit(double elapsedMs) {
+            creditJobCount =
+                    Math.min(MAX_MERGE_BURST, creditJobCount + Math.max(0, elapsedMs) * MAX_MERGES_PER_SECOND / 1000);
             creditBytes = Math.min((double) bytesPerSecond, creditBytes + elapsedMs * bytesPerSecond / 1000);
         }
 
@@ -187,11 +196,12 @@ final class JobQueue {
             while (!entries.isEmpty() && entries.element().job().isCancelled()) {
                 entries.remove();
             }
-            return !entries.isEmpty() && runningCount < maxRunningCount && creditBytes >= 0;
+            return !entries.isEmpty() && runningCount < maxRunningCount && creditBytes >= 0 && creditJobCount >= 1;
         }
 
         Entry removeEntry() {
             creditBytes -= entries.element().costBytes();
+            creditJobCount -= priority == Priority.MERGE ? 1 : 0;
             return entries.remove();
         }
 
