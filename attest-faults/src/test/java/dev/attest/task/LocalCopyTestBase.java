@@ -13,8 +13,10 @@ import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.program.Program;
 import dev.attest.protocol.Follower;
+import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
@@ -28,6 +30,7 @@ import dev.attest.store.WriteBuffer;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import dev.attest.transfer.TransferService;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -93,7 +96,10 @@ abstract class LocalCopyTestBase {
                 null,
                 monitor,
                 scheduler,
-                new WorkerListener() {});
+                new WorkerListener() {},
+                PeerNetwork.DISABLED,
+                new TransferService(PeerNetwork.DISABLED, TransferSettings.DEFAULT, scheduler),
+                new SharedQueries(log, program.getTopics(), monitor, scheduler));
     }
 
     /** The entry stays in its window, so a rebuild starts at the first commit. */

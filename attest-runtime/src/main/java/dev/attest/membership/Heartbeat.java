@@ -266,7 +266,7 @@ public record Heartbeat(
     }
 
     private static CopyReport readCopy(WireReader reader) {
-        return new CopyReport(
+        return CopyReport.createWithoutStall(
                 reader.readCount(),
                 reader.readEnum(PhaseName.class),
                 reader.readLong(),

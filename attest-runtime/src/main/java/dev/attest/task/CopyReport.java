@@ -33,8 +33,7 @@ public record CopyReport(
     /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
     public static final long MAX_CAUGHT_UP_LAG = 200;
 
-    /** Creates a report without a stall. */
-    public CopyReport(
+    public static CopyReport createWithoutStall(
             int partition,
             PhaseName phase,
             long changelogOffset,
@@ -44,7 +43,7 @@ public record CopyReport(
             boolean isBlocked,
             long processedCount,
             long diskBytes) {
-        this(
+        return new CopyReport(
                 partition,
                 phase,
                 changelogOffset,

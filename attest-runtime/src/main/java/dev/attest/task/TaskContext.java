@@ -6,7 +6,6 @@ import dev.attest.peer.PeerNetwork;
 import dev.attest.program.Program;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Clock;
-import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.StateDirectory;
 import dev.attest.transfer.TransferService;
@@ -24,56 +23,4 @@ public record TaskContext(
         WorkerListener listener,
         PeerNetwork peers,
         TransferService transfers,
-        SharedQueries queries) {
-    /** Describes a worker without a peer network. */
-    public TaskContext(
-            WorkerSettings settings,
-            Program program,
-            Log log,
-            StateDirectory directory,
-            DiskSpace diskSpace,
-            OwnershipContext ownership,
-            LogMonitor monitor,
-            Clock clock,
-            WorkerListener listener) {
-        this(
-                settings,
-                program,
-                log,
-                directory,
-                diskSpace,
-                ownership,
-                monitor,
-                clock,
-                listener,
-                PeerNetwork.DISABLED,
-                TransferSettings.DEFAULT);
-    }
-
-    public TaskContext(
-            WorkerSettings settings,
-            Program program,
-            Log log,
-            StateDirectory directory,
-            DiskSpace diskSpace,
-            OwnershipContext ownership,
-            LogMonitor monitor,
-            Clock clock,
-            WorkerListener listener,
-            PeerNetwork peers,
-            TransferSettings transferSettings) {
-        this(
-                settings,
-                program,
-                log,
-                directory,
-                diskSpace,
-                ownership,
-                monitor,
-                clock,
-                listener,
-                peers,
-                new TransferService(peers, transferSettings, clock),
-                new SharedQueries(log, program.getTopics(), monitor, clock));
-    }
-}
+        SharedQueries queries) {}

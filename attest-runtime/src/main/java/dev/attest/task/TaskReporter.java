@@ -32,7 +32,7 @@ public final class TaskReporter {
         this.copy = copy;
         this.listener = listener;
         this.onTransition = onTransition;
-        report = new CopyReport(partition, PhaseName.CLOSED, 0, -1, 0, null, false, 0, 0);
+        report = CopyReport.createWithoutStall(partition, PhaseName.CLOSED, 0, -1, 0, null, false, 0, 0);
     }
 
     public CopyReport getReport() {
@@ -135,7 +135,7 @@ public final class TaskReporter {
         boolean isBlocked = copy.isForeign()
                 || (phase instanceof Phase.Halted halted
                         && halted.halt().getFault().kind() == Fault.Kind.COPY);
-        return new CopyReport(
+        return CopyReport.createWithoutStall(
                         partition,
                         phase.getName(),
                         offset,

@@ -25,8 +25,10 @@ import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.CopyReport;
 import dev.attest.task.DiskSpace;
+import dev.attest.task.SharedQueries;
 import dev.attest.task.TaskContext;
 import dev.attest.task.TaskReporter;
+import dev.attest.transfer.TransferService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -103,7 +105,8 @@ final class ControlLoop extends Loop {
                 environment.clock(),
                 environment.listener(),
                 environment.peers(),
-                environment.transferSettings());
+                new TransferService(environment.peers(), environment.transferSettings(), environment.clock()),
+                new SharedQueries(log, program.getTopics(), monitor, environment.clock()));
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 class WireFormatTest {
     private static final WorkerId WORKER = new WorkerId(new UUID(1, 2), new UUID(3, 4));
     private static final String WORKER_HEX = "0100000000000000020000000000000003000000000000000400000000000000";
-    private static final CopyReport COPY =
-            new CopyReport(5, PhaseName.RUNNING, 6, -1, 7, new Verdict(Verdict.Kind.REPLAY, "r"), true, 8, 9);
+    private static final CopyReport COPY = CopyReport.createWithoutStall(
+            5, PhaseName.RUNNING, 6, -1, 7, new Verdict(Verdict.Kind.REPLAY, "r"), true, 8, 9);
     private static final Heartbeat HEARTBEAT = createHeartbeat(List.of(COPY));
 
     private static final Heartbeat TAGGED_HEARTBEAT = new Heartbeat(
@@ -78,7 +78,7 @@ class WireFormatTest {
 
     @Test
     void heartbeatWithLongReasonsFitsDefaultMessageSize() {
-        CopyReport copy = new CopyReport(
+        CopyReport copy = CopyReport.createWithoutStall(
                 2047,
                 PhaseName.HALTED,
                 Long.MAX_VALUE,

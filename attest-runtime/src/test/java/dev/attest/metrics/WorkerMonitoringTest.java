@@ -80,7 +80,8 @@ class WorkerMonitoringTest {
     }
 
     private static WorkerStatus createStatus(long unresponsiveMs, long stalledMs, PhaseName phase) {
-        return createStatus(unresponsiveMs, stalledMs, new CopyReport(3, phase, 10, 0, 42, null, false, 0, 0));
+        return createStatus(
+                unresponsiveMs, stalledMs, CopyReport.createWithoutStall(3, phase, 10, 0, 42, null, false, 0, 0));
     }
 
     private static WorkerStatus createStatus(long unresponsiveMs, long stalledMs, CopyReport copy) {

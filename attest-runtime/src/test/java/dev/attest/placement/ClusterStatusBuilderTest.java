@@ -39,7 +39,8 @@ class ClusterStatusBuilderTest {
 
     private static Heartbeat createHeartbeat(PhaseName phase, Stall stall) {
         UUID id = new UUID(0, phase.name().hashCode());
-        CopyReport copy = new CopyReport(0, phase, 0, 0, 0, null, false, 0, 0).withStall(stall);
+        CopyReport copy = CopyReport.createWithoutStall(0, phase, 0, 0, 0, null, false, 0, 0)
+                .withStall(stall);
         return new Heartbeat(
                 new WorkerId(id, id),
                 0,

@@ -18,7 +18,8 @@ class LoadTrackerTest {
     private final LoadTracker tracker = new LoadTracker(2);
 
     private static CopyReport createCopy(int partition, long processedCount, long inputLag) {
-        return new CopyReport(partition, PhaseName.RUNNING, 0, 0, inputLag, null, false, processedCount, 0);
+        return CopyReport.createWithoutStall(
+                partition, PhaseName.RUNNING, 0, 0, inputLag, null, false, processedCount, 0);
     }
 
     private void report(long second, CopyReport... copies) {

@@ -108,7 +108,7 @@ final class ModelCluster {
 
     static CopyReport createCopy(int partition, PhaseName phase, long offset) {
         long lag = phase == PhaseName.CLOSED ? -1 : END_OFFSET - offset;
-        return new CopyReport(partition, phase, offset, lag, 0, null, false, 0, 0);
+        return CopyReport.createWithoutStall(partition, phase, offset, lag, 0, null, false, 0, 0);
     }
 
     List<Placement> computePlan(boolean isReleaseOverdue) {

@@ -159,13 +159,15 @@ class PlannerTest {
         Worker restarted = cluster.restartWorker(victim);
         restarted.copies.put(0, ModelCluster.createCopy(0, PhaseName.RESTORING, 99_000));
 
-        rebuilder.copies.put(0, new CopyReport(0, PhaseName.ACQUIRING, 98_500, 1_500, 0, rebuild, false, 0, 0));
+        rebuilder.copies.put(
+                0, CopyReport.createWithoutStall(0, PhaseName.ACQUIRING, 98_500, 1_500, 0, rebuild, false, 0, 0));
         cluster.applyPlan();
         assertThat(cluster.placements[0].owner())
                 .as("the rebuild is nearly complete")
                 .isEqualTo(rebuilder.id);
 
-        rebuilder.copies.put(0, new CopyReport(0, PhaseName.ACQUIRING, 30_000, 70_000, 0, rebuild, false, 0, 0));
+        rebuilder.copies.put(
+                0, CopyReport.createWithoutStall(0, PhaseName.ACQUIRING, 30_000, 70_000, 0, rebuild, false, 0, 0));
         cluster.applyPlan();
         assertThat(cluster.placements[0].owner()).isEqualTo(restarted.id);
     }
@@ -175,7 +177,8 @@ class PlannerTest {
         ModelCluster cluster = startCluster(1, 2, 1, 1);
         Worker rebuilder = cluster.workers.get(cluster.placements[0].standbys().get(0));
         Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
-        rebuilder.copies.put(0, new CopyReport(0, PhaseName.RESTORING, 30_000, 70_000, 0, rebuild, false, 0, 0));
+        rebuilder.copies.put(
+                0, CopyReport.createWithoutStall(0, PhaseName.RESTORING, 30_000, 70_000, 0, rebuild, false, 0, 0));
         Worker holder = cluster.addWorkers(1).get(0);
 
         holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 20_000));
@@ -192,7 +195,8 @@ class PlannerTest {
         ModelCluster cluster = startCluster(1, 2, 1, 1);
         Worker rebuilder = cluster.workers.get(cluster.placements[0].standbys().get(0));
         Verdict rebuild = new Verdict(Verdict.Kind.REBUILD, "no manifest");
-        rebuilder.copies.put(0, new CopyReport(0, PhaseName.RESTORING, 1_000, 99_000, 0, rebuild, false, 0, 0));
+        rebuilder.copies.put(
+                0, CopyReport.createWithoutStall(0, PhaseName.RESTORING, 1_000, 99_000, 0, rebuild, false, 0, 0));
         Worker holder = cluster.addWorkers(1).get(0);
         holder.copies.put(0, ModelCluster.createCopy(0, PhaseName.CLOSED, 0));
         assertThat(cluster.applyPlan())
@@ -254,7 +258,7 @@ class PlannerTest {
     void movesTaskOffBlockedCopyForGood() {
         ModelCluster cluster = startCluster(2, 2, 1, 1);
         Worker worker = cluster.workers.get(cluster.placements[0].owner());
-        worker.copies.put(0, new CopyReport(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
+        worker.copies.put(0, CopyReport.createWithoutStall(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
 
         cluster.converge();
 
@@ -266,7 +270,7 @@ class PlannerTest {
     void placesOwnerlessTaskOnBlockedCopyIfThereIsNoOther() {
         ModelCluster cluster = startCluster(1, 1, 1, 0);
         Worker worker = cluster.listAvailable().get(0);
-        worker.copies.put(0, new CopyReport(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
+        worker.copies.put(0, CopyReport.createWithoutStall(0, PhaseName.HALTED, -1, -1, 0, null, true, 0, 0));
         cluster.placements[0] = new Placement(0, null, List.of(), List.of());
 
         cluster.applyPlan();
@@ -320,7 +324,8 @@ class PlannerTest {
         for (int round = 0; round < 100; round++) {
             added.copies.replaceAll((partition, copy) -> copy.phase() != PhaseName.STANDBY
                     ? copy
-                    : new CopyReport(partition, copy.phase(), copy.changelogOffset(), 0, 0, null, false, 0, 200 << 20));
+                    : CopyReport.createWithoutStall(
+                            partition, copy.phase(), copy.changelogOffset(), 0, 0, null, false, 0, 200 << 20));
             int previousCount = cluster.listTasks(added).size();
             cluster.applyPlan();
             assertThat(cluster.listTasks(added)).hasSizeLessThanOrEqualTo(previousCount + 2);

@@ -340,7 +340,7 @@ final class ModelWorker extends Loop {
                     lag > 0 && !disk.containsKey(partition) && application.startedPartitions.contains(partition)
                             ? new Verdict(Verdict.Kind.REBUILD, "")
                             : null;
-            reports.add(new CopyReport(
+            reports.add(CopyReport.createWithoutStall(
                             partition,
                             copy.phase,
                             offset,
