@@ -42,3 +42,10 @@ A lower limit would stop small applications whose worker has the wrong time zone
 | The brokers' clock | The same failure after an outage, and nothing expires during a replay of history |
 | A task-wide minimum over the untimed inputs | An idle input would stop all expiry |
 | The store gets its own time, advanced by the records that use it (chosen) | One task attribute per such store. At feature level 1 it is not stored, so a new owner falls back to the first option until the input's next write |
+
+## Brokers that lead nothing of the application
+
+An abort of an empty transaction stores the coordinator's time as its start time, and needs no further ACL. So any broker with a
+partition of `__transaction_state` can be asked, in three requests. A worker's first reading now always compares three brokers,
+and later ones are expected from its monotonic clock. A worker and a leader that are wrong together are thus outvoted too. If one
+broker also coordinates all transactions, the limit of disagreement is the contract's hour.

@@ -85,3 +85,11 @@ Stopping brokers is not needed. A proxy drops one follower's fetches, and prefer
 the test takes seconds. The simulation runs the production `SessionFencer`, and seed 175 caught the removal of the rule.
 Random elections never caught the accepted retry, because clients noticed each of them; it needed a directed test in which
 the same broker loads again.
+
+## Two elections
+
+More rounds of probe and description only raise the number of elections that defeat them. The leader epoch, rejected above, now
+precedes each description on the same connection, which adds no round trip. That the coordinator follows it late does no harm: its
+log loses the described record only while the broker is a follower, and that takes a new epoch. Without the ACL, a fence
+initializes the ID, and a repeated commit ends its session. An initialization erases the outcome that a skipped marker needs, so
+brokers that skip markers are refused without the ACL. `fence.pml` was not changed; this is its case of no unnoticed election.

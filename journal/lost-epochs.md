@@ -23,11 +23,11 @@ An input that was compacted during a downtime, and then set back to `delete`, lo
 compaction every offset has a record, so batch headers show the loss. Moving past one gap at a time would need a halt for each,
 so `move-input` commits an offset up to which gaps are accepted.
 
-## What remains
+## The extra fetch was removed again
 
-If the other history is itself compacted from that offset to the end of its epoch before the task returns, the log looks
-exactly like a compacted one. Telling them apart needs the start offset of the position's epoch in each commit record. For
-the same reason the point of divergence is only an upper bound when a whole epoch is lost.
+If the other history is itself compacted before the task returns, the log looks exactly like a sound one, and the table kept
+values that the log had lost. A stale value is worse than a halt, so the first option now applies. The point of divergence is
+only an upper bound when a whole epoch is lost.
 
 ## Found on the way
 

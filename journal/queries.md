@@ -32,7 +32,7 @@ The reports are cached. A wrong guess was that the next answer would reveal a ch
 | Drop the reports when an import opens | Misses library jobs and other writers of the import topic |
 | Revoke the report on the control topic before the key is stored | Chosen. A query costs one more offset lookup, in parallel and shared |
 
-A revocation is permanent, so no report has to be ordered against it. A task reports only a hash that it has learned, even if one is named, because only then does a contradicting key cause a revocation. If Kafka loses the commits in which a task learned its hash, cached reports outlive them until the workers restart.
+A revocation is permanent, so no report has to be ordered against it. A task reports only a hash that it has learned, even if one is named, because only then does a contradicting key cause a revocation. Cached reports can outlive commits that Kafka loses, so a task revokes each hash that a key contradicts, learned or not: at most three control records per task. Dropping a report at each new claim was rejected, because one rebuilding task would then fail all queries.
 
 ## Figures
 

@@ -28,3 +28,11 @@ failover into several.
 One worker, one broker, 16 partitions, a backlog of 400,000 payments and 50 KB/s, from 30 s to 180 s after the start, one
 run: 65,458 results, 7.1 MB written (95% of the quota), and no session ended. The steps were not measured separately,
 nor were several workers that share one quota.
+
+## Naming a quota, and consumer quotas
+
+Heartbeats cannot report the quota that holds them back. `attest status` therefore sends a produce request without records if an
+owner is silent, and reads its throttle time. A worker logs each long throttle of an append, also before it has joined.
+
+A throttled fetch is emptied and not charged, so large fetches lost to small ones: one task got nothing for 74 s. After a throttle,
+fetches now start again at 4 KB.

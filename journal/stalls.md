@@ -31,3 +31,12 @@ and 1,052 ns before and 969, 1,123 and 1,092 ns after: no difference above the n
 - A failed lookup is not a stall: the task can be idle, and its cursor knows whether fetches are answered.
 - The simulation's invariant binds only an owner that has begun to acquire. One that cannot read the control topic does not
   know that it is the owner, so only the status command can report it.
+
+## Later findings
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| `ReconnectTest` once saw a stall of 2,848 ms | In 8 of 99 seeds, idle tasks returned before the thread had been without tasks, so the old session's stall lasted 5 s more | A running task that waits for nothing ends it |
+| Output gaps of 20 and 33 s in two chaos runs | No stall: the load had ended, and the script waited for its last broker fault before it sent again. Each gap ends about 4 s after that | None |
+| A lost tail of the control topic stopped all tasks | Offsets in placements and claims become ambiguous | The worker fences the sessions that it knows, and is replaced within its process. Reloading in place would have needed a reset in each user of an offset |
+| An idle worker with 91 tasks ran 766 jobs a second, which a looser check had excused | Each merge freed memory, and all tasks reloaded filters for it | Sets ignore a rise of their share below 25% (443 jobs), and merges are limited to 40 a second (below the limit of 300). The strict check is back |

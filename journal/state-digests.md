@@ -30,3 +30,12 @@ A key-value run records the store's digest before and after it. The chain must l
 | **Every copy scans its runs; the owner also reads the changelog while it runs, and commits cover the buckets once both agree** | Chosen. It uses the restore budget, 256 KiB per step. A new owner starts again |
 
 A copy that has not finished its scan when the digests arrive finishes it before it can run the task.
+
+## Before the migration
+
+A manifest that called live IDs expired ran until the migration found it, and at feature level 1 for ever: 1,951 of 1,951 retries
+were accepted again. Without digests only the changelog can show that, so such a copy now waits for the pass, as a standby where
+possible. It costs a read of the changelog at each start until the migration, which was not timed at full size. A manifest that
+counts nothing as expired needs no pass, since the logged tally covers its runs. Stopping the pass once the expired entries explain
+the difference would shorten it; that was not built. With 91 tasks on a disk of 15 jobs a second, the scans queued for over 25 s, so
+small copies are scanned inline.
