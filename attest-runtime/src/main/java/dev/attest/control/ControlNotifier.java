@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -80,10 +81,19 @@ public final class ControlNotifier implements AutoCloseable {
         return new TopicPartition(topic, 1 + Math.floorMod(receiver.processId().getLeastSignificantBits(), count));
     }
 
-    private synchronized void notifyReaders(ControlRecord record) {
+    private void notifyReaders(ControlRecord record, CompletableFuture<Long> append) {
         int count = partitionCount;
+        List<WorkerId> receivers = count == 0 ? List.of() : listUrgentReaders(record);
+        if (!receivers.isEmpty()) {
+            sendNotifications(receivers, count);
+            // A slow append can outlast the effect of the first notification.
+            var unused = append.thenRun(() -> sendNotifications(receivers, count));
+        }
+    }
+
+    private synchronized void sendNotifications(List<WorkerId> receivers, int count) {
         long nowMs = scheduling.getNowMs();
-        for (WorkerId receiver : count == 0 ? List.<WorkerId>of() : listUrgentReaders(record)) {
+        for (WorkerId receiver : receivers) {
             // The writer waits for its own record too.
             control.expediteReads();
             TopicPartition partition = selectPartition(receiver, count);

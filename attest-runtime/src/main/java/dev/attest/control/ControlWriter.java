@@ -3,7 +3,7 @@ package dev.attest.control;
 import dev.attest.log.Log;
 import dev.attest.store.FeatureLevel;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param onAppend is called with each record whose append, or that of its tombstone, has started
  */
 public record ControlWriter(
-        Log log, TopicPartition partition, Supplier<FeatureLevel> featureLevel, Consumer<ControlRecord> onAppend) {
+        Log log,
+        TopicPartition partition,
+        Supplier<FeatureLevel> featureLevel,
+        BiConsumer<ControlRecord, CompletableFuture<Long>> onAppend) {
     public ControlWriter(Log log, TopicPartition partition, Supplier<FeatureLevel> featureLevel) {
-        this(log, partition, featureLevel, record -> {});
+        this(log, partition, featureLevel, (record, offset) -> {});
     }
 
     /** Creates a writer for a tool, which writes no placement and no beacon. */
@@ -41,7 +44,7 @@ public record ControlWriter(
         CompletableFuture<Long> offset = record instanceof ControlRecord.Claim && value != null
                 ? log.appendUnordered(partition, key, value)
                 : log.append(partition, key, value);
-        onAppend.accept(record);
+        onAppend.accept(record, offset);
         return offset;
     }
 }

@@ -74,6 +74,9 @@ final class Neighbor implements AutoCloseable {
         connectedMs = state == PeerWatch.State.CONNECTED ? scheduling.getNowMs() : connectedMs;
         Endpoints endpoints = context.control().getEndpoints();
         Endpoint record = endpoints.findRecord(id);
+        if (record != null && record.status() == Endpoint.Status.SUSPECTED) {
+            context.control().expediteReads();
+        }
         if (suspicion != null && record != null && record.status() == Endpoint.Status.SILENT) {
             suspicion = null;
             remover.startRemovals(id);
