@@ -64,6 +64,9 @@ public interface Cursor extends AutoCloseable {
         return null;
     }
 
+    /** Declares that the caller cannot use the records of other cursors while this one has none. */
+    default void markMerged() {}
+
     /** A hint that each new record is needed at once from now on, even if that costs a request per record. */
     default void expediteFetches() {}
 

@@ -21,6 +21,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private final TopicPartition partition;
     private final ExecutionContext context;
     private final boolean isTable;
+    private final boolean isMerged;
     private final KeyPredictor predictor = new KeyPredictor(this);
     private Cursor cursor;
     private HandoverState handover;
@@ -35,7 +36,8 @@ final class InputQueue implements Handover, AutoCloseable {
     private long blockedOffset = -1;
     private long blockedSinceMs;
 
-    InputQueue(String topic, boolean isTable, boolean isHeldIfNew, ExecutionContext context) {
+    InputQueue(String topic, boolean isTable, boolean isHeldIfNew, boolean isMerged, ExecutionContext context) {
+        this.isMerged = isMerged;
         this.isTable = isTable;
         batchStart =
                 context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
@@ -60,6 +62,9 @@ final class InputQueue implements Handover, AutoCloseable {
                                 batchStart,
                                 InputGaps.getFirstRequiredOffset(context.progress(), partition.topic()),
                                 context.wakeup());
+        if (isMerged) {
+            fetched.markMerged();
+        }
         return new CoalescingCursor(fetched);
     }
 

@@ -59,9 +59,15 @@ final class TaskExecution implements Execution {
                 ? null
                 : new DeadLetters(
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
+        int mergedCount = 0;
+        for (Application.InputBinding<?, ?> binding : application.inputs()) {
+            mergedCount += binding.mode() == InputMode.MERGED ? 1 : 0;
+        }
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             String topic = binding.topic().resolveName(topics.applicationId());
-            InputQueue queue = new InputQueue(topic, binding.isTable(), binding.mode() == InputMode.HELD, context);
+            boolean isMerged = binding.mode() == InputMode.MERGED && mergedCount > 1;
+            InputQueue queue =
+                    new InputQueue(topic, binding.isTable(), binding.mode() == InputMode.HELD, isMerged, context);
             scope.addHandover(topic, queue);
             var checks =
                     new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());

@@ -207,7 +207,11 @@ final class BrokerFetcher {
                             state.topicId,
                             position.offset(),
                             FetchRequest.INVALID_LOG_START_OFFSET,
-                            demand.isBulk() ? Math.min(maxBytes, settings.maxPartitionBytes()) : partitionBytes,
+                            demand.cursor()
+                                    .limitFetchBytes(
+                                            demand.isBulk()
+                                                    ? Math.min(maxBytes, settings.maxPartitionBytes())
+                                                    : partitionBytes),
                             state.leader.epoch,
                             position.leaderEpoch() < 0 ? Optional.empty() : Optional.of(position.leaderEpoch())));
         }

@@ -37,6 +37,9 @@ public final class FetchQueues {
 
     private static final int MIN_DECODED_BYTES = 16 << 10;
 
+    /** Empty merged cursors are fetched up to this multiple of the limit, because each can get one batch of any size. */
+    private static final int MERGED_LIMIT_FACTOR = 8;
+
     /** The memory limit, and the time without a poll after which a cursor can be evicted. */
     public record Limits(long totalBytes, Duration evictionTimeout) {}
 
@@ -172,6 +175,7 @@ public final class FetchQueues {
         final PartitionState state = new PartitionState();
 
         volatile boolean isUrgent;
+        private volatile boolean isMerged;
         volatile long pollIntervalMs;
 
         private final Runnable wakeup;
@@ -273,6 +277,16 @@ public final class FetchQueues {
         }
 
         @Override
+        public void markMerged() {
+            isMerged = true;
+        }
+
+        /** All merged cursors need batches at the same time, so each fetches at most an equal part of the limit. */
+        int limitFetchBytes(int byteCount) {
+            return isMerged ? (int) Math.min(byteCount, totalLimitBytes / (1 + getCursorCount())) : byteCount;
+        }
+
+        @Override
         public void expediteFetches() {
             isUrgent = true;
             wakeFetcher.run();
@@ -349,6 +363,10 @@ public final class FetchQueues {
         }
 
         private boolean hasRoom() {
+            if (isMerged && queuedBytes == 0) {
+                // The batches that fill the memory can be waiting for this cursor.
+                return totalBytes < MERGED_LIMIT_FACTOR * totalLimitBytes;
+            }
             return totalBytes < (isBehind() ? backlogLimitBytes : totalLimitBytes);
         }
 
@@ -386,7 +404,7 @@ public final class FetchQueues {
             long previousTotalBytes = totalBytes;
             queuedBytes += sizeBytes;
             totalBytes += sizeBytes;
-            if ((!wasLow && isLow() && hasRoom())
+            if ((((!wasLow && isLow()) || (isMerged && queuedBytes == 0)) && hasRoom())
                     || (previousTotalBytes >= backlogLimitBytes && totalBytes < backlogLimitBytes)
                     || (previousTotalBytes >= totalLimitBytes && totalBytes < totalLimitBytes)) {
                 wakeFetcher.run();

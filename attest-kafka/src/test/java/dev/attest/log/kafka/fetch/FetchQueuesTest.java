@@ -52,6 +52,21 @@ class FetchQueuesTest {
     }
 
     @Test
+    void mergedCursorsAllGetBatchesWithoutAnEviction() {
+        List<QueueCursor> cursors = IntStream.range(0, 2 * TOTAL_RECORD_LIMIT)
+                .mapToObj(this::openCursor)
+                .toList();
+        cursors.forEach(Cursor::markMerged);
+        for (int round = 1; round <= 3; round++) {
+            for (int i = 0; i < 1_000; i++) {
+                fetchRecord();
+            }
+            assertThat(fetchedCount).isEqualTo((long) round * cursors.size());
+            assertThat(cursors).allSatisfy(cursor -> assertThat(cursor.poll()).isNotNull());
+        }
+    }
+
+    @Test
     void cursorsThatNobodyPollsAreEvictedForThoseThatArePolled() {
         IntStream.range(0, 100).forEach(this::openCursor);
         Cursor active = openCursor(100);
