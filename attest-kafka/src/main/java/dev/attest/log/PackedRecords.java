@@ -130,6 +130,7 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
         buffer = chunks.isEmpty()
                 ? ByteBuffer.allocate(0)
                 : chunks.get(markedChunkCount - 1).buffer.position(markedPosition);
+        lastTopic = null;
         recordCount = markedRecordCount;
         packedBytes = markedBytes;
     }

@@ -40,6 +40,20 @@ class PackedRecordsTest {
     }
 
     @Test
+    void keepsPartitionsApartAfterDiscardingAChunk() {
+        PackedRecords packed = new PackedRecords();
+        packed.addRecord("topic", 0, 0, null, null, new Header[0]);
+        packed.markRecords();
+        packed.addRecord("topic", 0, 0, null, new byte[1_000], new Header[0]);
+        packed.addRecord("topic", 1, 0, null, null, new Header[0]);
+        packed.discardUnmarked();
+
+        packed.addRecord("topic", 1, 0, null, null, new Header[0]);
+
+        assertThat(packed.stream().map(ProducerRecord::partition)).containsExactly(0, 1);
+    }
+
+    @Test
     void groupsConcatenatedRecordsByPartitionInOrder() {
         PackedRecords first = new PackedRecords();
         PackedRecords second = new PackedRecords();

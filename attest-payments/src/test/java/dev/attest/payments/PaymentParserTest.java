@@ -67,6 +67,28 @@ class PaymentParserTest {
     }
 
     @Test
+    void readsAmountsOfEveryLength() {
+        for (int digitCount = 1; digitCount <= 18; digitCount++) {
+            for (String sign : new String[] {"", "-"}) {
+                String amount = sign + "987654321098765432".substring(0, digitCount);
+                assertThat(parse(PLAIN.replace("-1250", amount))).isEqualTo("p-1 p-1 " + amount + " EUR");
+            }
+        }
+    }
+
+    @Test
+    void findsMalformedUtf8AtEveryIndexOfAnId() {
+        for (int length = 1; length <= 33; length++) {
+            for (int index = 0; index < length; index++) {
+                byte[] id = "m".repeat(length).getBytes(UTF_8);
+                assertThat(Identifiers.isValid(id)).isTrue();
+                id[index] = (byte) 0x80;
+                assertThat(Identifiers.isValid(id)).isFalse();
+            }
+        }
+    }
+
+    @Test
     void limitsAreInclusive() {
         assertThat(parse(PLAIN.replace("p-1", "é".repeat(128)))).endsWith("EUR");
         assertThat(parse(PLAIN.replace("p-1", "é".repeat(128) + "x"))).startsWith("payment_id must");
