@@ -148,6 +148,7 @@ final class TaskScheduler {
         final ArrayDeque<Entry> waiting = new ArrayDeque<>();
         long deficitMicros;
         private double meanLag;
+        private long turnMicros;
         private long turnUsedMicros;
         private boolean isDenied;
         private boolean isTurnOver;
@@ -180,7 +181,8 @@ final class TaskScheduler {
                 // A task applies a commit after it has charged its bytes.
                 chargeSlice(0);
             }
-            isTurnOver = turnUsedMicros > 0 && turnUsedMicros >= computeTurnMicros(lag);
+            turnMicros = computeTurnMicros(lag);
+            isTurnOver = turnUsedMicros >= turnMicros;
             isDenied = isTurnOver || deficitMicros <= 0 || !isRunnable();
             if (isTurnOver) {
                 meanLag += LAG_SMOOTHING_FACTOR * (lag - meanLag);
@@ -193,7 +195,7 @@ final class TaskScheduler {
 
         private long computeTurnMicros(long lag) {
             double factor = switch (role) {
-                case RUNNING -> Math.max(0.5, Math.min(2, lag / Math.max(1, meanLag)));
+                case RUNNING -> Math.max(0.25, Math.min(4, lag / Math.max(1, meanLag)));
                 case BACKLOG -> 1;
                 default -> restoreFactor;
             };
@@ -208,14 +210,23 @@ final class TaskScheduler {
             turnUsedMicros += costMicros;
         }
 
+        /** A slice that waits for the disk exceeds any turn, so a running task repays the excess in its next turns. */
+        private Entry endTurn(long excessMicros) {
+            Entry entry = waiting.removeFirst();
+            turnUsedMicros = 0;
+            if (role == Role.RUNNING) {
+                entry.debtMicros = waiting.isEmpty() ? 0 : excessMicros;
+                turnUsedMicros = waiting.isEmpty() ? 0 : waiting.getFirst().debtMicros;
+            }
+            return entry;
+        }
+
         /** A first task that was denied nothing has no work left. */
         void finishStep() {
             if (!isDenied) {
-                waiting.removeFirst().queuedRoles.remove(role);
-                turnUsedMicros = 0;
+                endTurn(0).queuedRoles.remove(role);
             } else if (isTurnOver) {
-                waiting.addLast(waiting.removeFirst());
-                turnUsedMicros = 0;
+                waiting.addLast(endTurn(Math.min(MAX_DEBT_MICROS, turnUsedMicros - turnMicros)));
             }
             isDenied = false;
             isGranted = false;
@@ -232,6 +243,7 @@ final class TaskScheduler {
         private volatile boolean isWoken;
         private long nextStepMs = Long.MIN_VALUE;
         private long replayedBytes;
+        private long debtMicros;
 
         Entry(TaskScheduler scheduler) {
             this.scheduler = scheduler;

@@ -63,7 +63,7 @@ class TaskSchedulerTest implements Scheduling {
         runRounds(1_000);
         assertThat(tasks)
                 .extracting(task -> Math.round((double) task.workedMs / tasks.get(0).workedMs))
-                .containsExactly(1L, 1L, 2L, 4L);
+                .containsExactly(1L, 1L, 3L, 13L);
     }
 
     @Test
@@ -93,6 +93,14 @@ class TaskSchedulerTest implements Scheduling {
         owner.chargeBytes(1 << 20);
         scheduler.runRound(false, /* hasRunningTask= */ false);
         assertThat(owner.workedMs).isEqualTo(64).isEqualTo(2 * nowMs / 3);
+    }
+
+    @Test
+    void slowSlicesAreAlsoDividedByLag() {
+        FakeTask light = new FakeTask(Work.INPUT, 200, 20);
+        FakeTask heavy = new FakeTask(Work.INPUT, 1_000, 20);
+        runRounds(1_000);
+        assertThat((double) heavy.workedMs / light.workedMs).isBetween(4.5, 5.5);
     }
 
     @Test

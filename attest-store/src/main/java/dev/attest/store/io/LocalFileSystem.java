@@ -36,8 +36,8 @@ public final class LocalFileSystem implements FileSystem {
         return thread;
     });
 
-    /** Leaves a load about 12 MB/s. */
-    private static final long MAX_YIELD_NANOS = 40_000_000;
+    /** Leaves a load about 40 MB/s, in 3% of the reads of a disk that allows 3,000 a second. */
+    private static final long MAX_YIELD_NANOS = 10_000_000;
 
     private static final long YIELD_POLL_NANOS = 1_000_000;
 

@@ -166,6 +166,16 @@ final class RunSet {
                 unused -> {});
     }
 
+    /** Returns whether a covered run has no filter in memory. */
+    boolean needsCombinedFilter() {
+        for (Run run : runs) {
+            if (run.getFilter() == null && isCovered(run)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean isCovered(Run run) {
         return combined != null && combined.getColumnMask(run) != 0;
     }

@@ -13,6 +13,9 @@ final class SetBuffer implements WindowedSetBuffer {
     /** Bounds the memory of one probe, and the work that a flush in the middle of a batch discards. */
     private static final int MAX_PROBE_SIZE = 4096;
 
+    /** Bounds the wait of the other tasks while each pair needs a read. */
+    private static final int MAX_UNLOADED_PROBE_SIZE = 64;
+
     private static final int LOAD_CHUNK_SIZE = 128;
 
     private final SetTable table;
@@ -64,7 +67,8 @@ final class SetBuffer implements WindowedSetBuffer {
         } else {
             cursor = index + 1;
             if (index >= probedCount) {
-                probedCount = Math.min(announced.getSize(), index + MAX_PROBE_SIZE);
+                int probeSize = table.needsCombinedFilter() ? MAX_UNLOADED_PROBE_SIZE : MAX_PROBE_SIZE;
+                probedCount = Math.min(announced.getSize(), index + probeSize);
                 table.findFrozenStamps(announced, index, probedCount);
             }
             if (index % LOAD_CHUNK_SIZE == 0) {

@@ -337,6 +337,10 @@ final class SetTable implements WindowedSetTable {
                 : List.of(frozenMemtable.getLog(), memtable.getLog());
     }
 
+    boolean needsCombinedFilter() {
+        return runs.needsCombinedFilter();
+    }
+
     /** Sets the stamps of the pairs from index {@code from} up to {@code to} to their newest ones below the memtable. */
     void findFrozenStamps(PairBatch pairs, int from, int to) {
         pairs.resetStamps(from, to);
