@@ -37,19 +37,19 @@ final class LoadCost {
                         || Math.max(node.worker.copies().size(), node.owned.size()) + 1 <= draft.getTaskShare(node)
                         || node.owned.isEmpty())
                 .toList();
-        if (!listReceivers(draft, receivers, entry -> draft.isSmall(entry) ? 0 : draft.settings.transferCost())
+        LoadCost cost = new LoadCost(draft);
+        if (!cost.listReceivers(receivers, entry -> draft.isSmall(entry) ? 0 : draft.settings.transferCost())
                 .isEmpty()) {
-            List<Node> withRoom = listReceivers(draft, receivers, entry -> 0);
-            new LoadCost(draft).fillReceivers(withRoom);
+            cost.fillReceivers(cost.listReceivers(receivers, entry -> 0));
         }
     }
 
     /** Returns those of {@code nodes} that have room for some task, in O(tasks) for each distinct thread count. */
-    private static List<Node> listReceivers(TargetDraft draft, List<Node> nodes, ToDoubleFunction<Entry> extraGain) {
+    private List<Node> listReceivers(List<Node> nodes, ToDoubleFunction<Entry> extraGain) {
         Map<Integer, Double> maxLoads = new HashMap<>();
         Function<Integer, Double> computeMaxLoad = threadCount -> draft.entries.stream()
                 .filter(Entry::isMovable)
-                .mapToDouble(entry -> computeMaxReceiverLoad(draft, entry, threadCount, extraGain.applyAsDouble(entry)))
+                .mapToDouble(entry -> computeMaxReceiverLoad(entry, threadCount, extraGain.applyAsDouble(entry)))
                 .max()
                 .orElse(-1);
         return nodes.stream()
@@ -57,7 +57,7 @@ final class LoadCost {
                 .toList();
     }
 
-    private static double computeMaxReceiverLoad(TargetDraft draft, Entry entry, int threadCount, double extraGain) {
+    private double computeMaxReceiverLoad(Entry entry, int threadCount, double extraGain) {
         return (1 - draft.settings.minGain() - extraGain) * entry.getOwner().getUtilization(0) * threadCount
                 - entry.task.weight();
     }
@@ -116,6 +116,6 @@ final class LoadCost {
     private boolean isGain(Entry entry, Node receiver) {
         budget.addVisits(1);
         return draft.canMove(entry, receiver)
-                && receiver.load <= computeMaxReceiverLoad(draft, entry, receiver.worker.threadCount(), 0);
+                && receiver.load <= computeMaxReceiverLoad(entry, receiver.worker.threadCount(), 0);
     }
 }

@@ -74,7 +74,7 @@ final class MoveReconciler {
     }
 
     /**
-     * A worker gets the lightest tasks first, in batches that grow with the load that it runs, and only while it keeps up
+     * A worker gets the lightest tasks first, in batches that add half to the load that it runs, and only while it keeps up
      * with that (journal/handover.md).
      */
     private void transferTasks() {
@@ -102,7 +102,7 @@ final class MoveReconciler {
             long bytes = inflow.transferBytes + getBytes(assignment.task);
             double weight = inflow.transferWeight + assignment.task.weight();
             boolean fits = inflow.transferCount < receiver.threadCount()
-                    || (weight <= 2 * inflow.runningWeight && bytes <= settings.maxBytesInFlight());
+                    || (weight <= inflow.runningWeight / 2 && bytes <= settings.maxBytesInFlight());
             if (remainingCount > 0 && fits && !inflow.isAcquiring && !receiver.isCatchingUp()) {
                 assignment.setOwner(receiver, cluster);
                 inflow.transferBytes = bytes;

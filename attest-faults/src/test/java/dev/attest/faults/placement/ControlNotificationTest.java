@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord.Endpoint.Status;
 import dev.attest.testkit.simulation.SimulatedPeerNetwork.Fault;
+import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,32 @@ class ControlNotificationTest {
         application.scheduler.runFor(10_000);
         assertThat(application.endpointStatuses).contains(Status.SUSPECTED).doesNotContain(Status.SILENT);
         assertThat(application.placementCount).isZero();
+    }
+
+    @Test
+    void suspectRefutesInTimeAfterASlowAppend() {
+        ModelWorker suspect = application.findOrdinaryWorker();
+        List<ModelWorker> watchers = application.listLiveWorkers().stream()
+                .filter(worker -> worker.control
+                        .getEndpoints()
+                        .listNeighbors(worker.id, 3)
+                        .contains(suspect.id))
+                .toList();
+        watchers.forEach(worker -> worker.controlAppendDelayMs = 2_000);
+        suspect.peers.setFault(Fault.DROP);
+        application.waitUntil(() -> application
+                                .listSuccession()
+                                .get(0)
+                                .control
+                                .getEndpoints()
+                                .findRecord(suspect.id)
+                                .status()
+                        == Status.SUSPECTED
+                || suspect.control.getEndpoints().findRecord(suspect.id).incarnation() > 0);
+
+        assertThat(application.waitUntil(() ->
+                        suspect.control.getEndpoints().findRecord(suspect.id).incarnation() > 0))
+                .isLessThan(60);
     }
 
     @Test

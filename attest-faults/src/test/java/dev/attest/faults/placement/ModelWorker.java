@@ -72,6 +72,7 @@ final class ModelWorker extends Loop {
     long rebuildMs = REBUILD_MS;
     boolean isLeaving;
     boolean canFence = true;
+    long controlAppendDelayMs;
 
     /** When it was cut off from each broker that it cannot reach. */
     final Map<Integer, Long> cutTimesMs = new HashMap<>();
@@ -108,7 +109,7 @@ final class ModelWorker extends Loop {
         log = application.cluster.connect();
         peers = new SimulatedPeerNetwork(scheduler, application.networks, Runnable::run);
         control = new ControlReader(log, ModelApplication.TOPICS.getControl(), this);
-        notifier = new ControlNotifier(log, ModelApplication.TOPICS, id, control, this);
+        notifier = new ControlNotifier(createDelayingLog(), ModelApplication.TOPICS, id, control, this);
         writer = notifier.getWriter();
         disk.keySet().forEach(partition -> copies.put(partition, new Copy()));
         setWakeup(() -> scheduleAt(scheduler.getMonotonicMs() + 1));
@@ -236,6 +237,23 @@ final class ModelWorker extends Loop {
                                 ? ((CompletableFuture<?>) method.invoke(log, arguments))
                                         .thenApply(result -> application.replaceLeaders((LogDescription) result))
                                 : method.invoke(log, arguments));
+    }
+
+    /** Returns a log whose appends to the control topic start {@link #controlAppendDelayMs} late. */
+    private Log createDelayingLog() {
+        return (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (proxy, method, arguments) -> {
+                    TopicPartition partition = ModelApplication.TOPICS.getControl();
+                    if (controlAppendDelayMs == 0
+                            || !method.getName().equals("append")
+                            || !partition.equals(arguments[0])) {
+                        return method.invoke(log, arguments);
+                    }
+                    CompletableFuture<Void> delay = new CompletableFuture<>();
+                    scheduler.schedule(controlAppendDelayMs, () -> delay.complete(null));
+                    return delay.thenCompose(
+                            unused -> log.append(partition, (byte[]) arguments[1], (byte[]) arguments[2]));
+                });
     }
 
     /** Returns a log whose {@code fence} is counted and can hang. */
