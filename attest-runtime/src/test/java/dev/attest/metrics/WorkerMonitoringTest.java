@@ -7,6 +7,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.Traffic;
 import dev.attest.membership.WorkerReport;
 import dev.attest.runtime.Stall;
+import dev.attest.store.TransferProgress;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -77,6 +78,23 @@ class WorkerMonitoringTest {
                 .isEqualTo(1);
         metrics.onTransition(3, PhaseName.RUNNING, PhaseName.CLOSED);
         assertThat(registry.find("attest.task.input.lag").gauges()).isEmpty();
+    }
+
+    @Test
+    void publishesTheProgressAndOutcomeOfTransfers() {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        WorkerMetrics metrics = new WorkerMetrics(registry);
+        WorkerStatus restoring = createStatus(0, 0, PhaseName.RESTORING);
+        CopyReport copy = restoring.report().copies().get(0);
+        metrics.bindStatus(() -> createStatus(0, 0, copy.withTransfer(new TransferProgress(30, 20, 10))));
+        metrics.onTransferEnd(3, false);
+
+        assertThat(List.of("transfers", "transfer.size", "transfer.received", "transfer.verified"))
+                .map(name -> registry.get("attest." + name).gauge().value())
+                .containsExactly(1.0, 30.0, 20.0, 10.0);
+        assertThat(registry.counter("attest.transfers.ended", "outcome", "failed")
+                        .count())
+                .isEqualTo(1);
     }
 
     private static WorkerStatus createStatus(long unresponsiveMs, long stalledMs, PhaseName phase) {

@@ -48,6 +48,7 @@ final class CopyRun implements AutoCloseable {
         waits = check.startRecordingWaits();
         probe = CopyProbe.open(deployment);
         load = deployment.getInput().startLoad(rate);
+        Host.sleep(WARM_UP);
     }
 
     /** With one standby per task, the second worker needs a copy of every task. */
@@ -60,14 +61,14 @@ final class CopyRun implements AutoCloseable {
         double seconds = reportCopy(NEW_WORKER, startMs, idleP99Ms);
         addValue(NEW_WORKER, "CPU time of the new worker, s", cpuSeconds);
         addValue(NEW_WORKER, "million IDs/s, JVM start included", getIdCount() / seconds / 1e6);
-        removeWorker();
+        removeLaterWorkers();
     }
 
-    /** Each survivor runs tasks while it sends and receives copies. */
+    /** The second worker receives copies while it runs tasks. It starts anew, because it would have kept earlier copies. */
     void measureLostWorker() {
-        while (workerCount < 3) {
-            addWorker();
-        }
+        removeLaterWorkers();
+        addWorker();
+        addWorker();
         waitUntilBalanced();
         double idleP99Ms = measureIdleP99();
         deployment.getWorker(--workerCount).kill();
@@ -82,9 +83,7 @@ final class CopyRun implements AutoCloseable {
     void finish() {
         load.stop();
         deployment.waitForResults(check);
-        while (workerCount > 1) {
-            removeWorker();
-        }
+        removeLaterWorkers();
         deployment.stopWorkers();
         addValue("state", "million results correct", check.checkAllInputs().getCorrectCount() / 1e6);
         check.checkAndDeleteResults();
@@ -126,10 +125,12 @@ final class CopyRun implements AutoCloseable {
         workerCount++;
     }
 
-    private void removeWorker() {
-        deployment.getWorker(--workerCount).stop();
-        deleteState(workerCount);
-        waitUntil(() -> probe.readState(workerCount) == State.WAITING);
+    private void removeLaterWorkers() {
+        while (workerCount > 1) {
+            deployment.getWorker(--workerCount).stop();
+            deleteState(workerCount);
+            waitUntil(() -> probe.readState(workerCount) == State.WAITING);
+        }
     }
 
     private void deleteState(int workerIndex) {

@@ -4,6 +4,7 @@ import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.placement.ClusterStatus;
 import dev.attest.runtime.Stall;
+import dev.attest.store.TransferProgress;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -85,7 +86,7 @@ final class SampleStatus {
                         1000,
                         findStall(partition),
                         partition == 40,
-                        null));
+                        phase == PhaseName.RESTORING && partition == 20 ? new TransferProgress(100, 80, 0) : null));
     }
 
     private static Stall findStall(int partition) {

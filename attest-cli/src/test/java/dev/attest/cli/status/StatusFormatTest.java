@@ -23,6 +23,13 @@ class StatusFormatTest {
     }
 
     @Test
+    void showsTheProgressOfATransfer() {
+        assertThat(StatusTable.formatStatus(status)).contains("worker-21 (transfer 40%)");
+        assertThat(StatusJson.formatStatus(status)).contains("""
+                "transfer":{"total_bytes":100,"received_bytes":80,"verified_bytes":0}""");
+    }
+
+    @Test
     void writesTheDocumentedJsonFields() {
         assertThat(StatusJson.formatStatus(status)).contains("""
                 "tasks":[{"partition":0,"phase":"RUNNING","worker":"worker-0","verdict":"REPLAY",\
