@@ -111,6 +111,9 @@ final class KeyDictionary {
         int mask = slots.length - 1;
         long sum = 0;
         for (int index = from; index < to; index++) {
+            sum += slots[(int) keyHashes[index] & mask];
+        }
+        for (int index = from; index < to; index++) {
             int code = Math.max(0, slots[(int) keyHashes[index] & mask] - 1);
             sum += hashes[code] + (offsets[code] < keys.getLength() ? keys.getArray()[offsets[code]] : 0);
         }

@@ -146,10 +146,12 @@ final class Memtable {
     /** Loads what looking up and adding the pairs from {@code from} up to {@code to} needs into the CPU cache. */
     void loadPairs(PairBatch pairs, int from, int to) {
         if (indexedLength > 0) {
+            loadGroups(pairs.getHashes(), from, to);
             long sum = 0;
             for (int index = from; index < to; index++) {
                 int group = getHomeGroup(PairHasher.getPrefix(pairs.getHashes()[index]));
-                sum += tags[group] + addresses[group * GROUP_SIZE];
+                // A group can span two cache lines. This is its first free slot, or else its last slot.
+                sum += addresses[getFirstSlot(group, matchTags(group, 0) | Long.MIN_VALUE)];
             }
             loadedSum = sum + openLayer.getKeys().loadKeys(pairs.getKeyHashes(), from, to);
         }
