@@ -20,6 +20,7 @@ import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
@@ -80,7 +81,8 @@ abstract class LocalCopyTestBase {
     }
 
     TaskContext createContext(LogMonitor monitor) {
-        WorkerSettings settings = new WorkerSettings("app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
+        WorkerSettings settings = new WorkerSettings(
+                "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST);
         StateDirectory directory = StateDirectories.open(
                 new SimulatedDisk(1).mount(),
                 Path.of("/state"),

@@ -32,36 +32,6 @@ public record WorkerSettings(
     public static final int HEARTBEATS_PER_TIMEOUT = 5;
     private static final int PINGS_PER_TIMEOUT = 6;
 
-    /** Describes a worker that agrees to the latest feature level. */
-    public WorkerSettings(
-            String applicationId,
-            String workerName,
-            String zone,
-            int threadCount,
-            int standbyCount,
-            long commitIntervalMs,
-            long writeBufferBytes,
-            long heartbeatIntervalMs,
-            long failureTimeoutMs,
-            long progressTimeoutMs,
-            long truncationDelayMs,
-            long logCheckIntervalMs) {
-        this(
-                applicationId,
-                workerName,
-                zone,
-                threadCount,
-                standbyCount,
-                commitIntervalMs,
-                writeBufferBytes,
-                heartbeatIntervalMs,
-                failureTimeoutMs,
-                progressTimeoutMs,
-                truncationDelayMs,
-                logCheckIntervalMs,
-                FeatureLevel.LATEST);
-    }
-
     /** Returns the interval of pings over the peer network. */
     public long getPingIntervalMs() {
         return Math.max(1, failureTimeoutMs / PINGS_PER_TIMEOUT);

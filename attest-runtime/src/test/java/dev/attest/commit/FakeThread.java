@@ -48,7 +48,8 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
         cycle = new CommitCycle(
                 new SessionManager(log, this, new SplittableRandom(1), () -> level),
                 this,
-                new WorkerSettings("app", "", "", 1, 0, INTERVAL_MS, 1 << 20, 200, 1_000, 10_000, 0, 30_000),
+                new WorkerSettings(
+                        "app", "", "", 1, 0, INTERVAL_MS, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),
                 this,
                 Clock.SYSTEM,
                 this);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +33,8 @@ class AttestConfigTest {
     @Test
     void appliesDefaults() {
         assertThat(createConfig(Map.of("worker.name", "w")).getWorkerSettings())
-                .isEqualTo(
-                        new WorkerSettings("app", "w", "", 1, 1, 100, 16 << 20, 200, 300, 10_000, 3_600_000, 30_000));
+                .isEqualTo(new WorkerSettings(
+                        "app", "w", "", 1, 1, 100, 16 << 20, 200, 300, 10_000, 3_600_000, 30_000, FeatureLevel.LATEST));
     }
 
     @Test

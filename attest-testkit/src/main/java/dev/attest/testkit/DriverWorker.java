@@ -6,6 +6,7 @@ import dev.attest.runtime.Loop;
 import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StateReader;
@@ -46,7 +47,8 @@ final class DriverWorker {
             1_000,
             10_000,
             0,
-            30_000);
+            30_000,
+            FeatureLevel.LATEST);
 
     private final Scheduler scheduler;
     private final SimulatedLog log;

@@ -140,7 +140,8 @@ class ClaimRenewalTest {
         final CommitCycle cycle = new CommitCycle(
                 new SessionManager(log, this, scheduler.getRandom(), () -> level),
                 log.openReader(LogReader.Purpose.INPUT),
-                new WorkerSettings("app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000),
+                new WorkerSettings(
+                        "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),
                 this,
                 scheduler,
                 new CommitListener() {});

@@ -182,7 +182,19 @@ final class ModelApplication {
 
     private ModelWorker startProcess(UUID directoryId, SortedMap<Integer, Long> disk, String zone) {
         WorkerSettings settings = new WorkerSettings(
-                "app", "", zone, 1, standbyCount, 100, 1 << 20, heartbeatIntervalMs, 300, 10_000, 0, 30_000);
+                "app",
+                "",
+                zone,
+                1,
+                standbyCount,
+                100,
+                1 << 20,
+                heartbeatIntervalMs,
+                300,
+                10_000,
+                0,
+                30_000,
+                FeatureLevel.LATEST);
         ModelWorker worker = new ModelWorker(this, new WorkerId(directoryId, createId()), disk, settings);
         workers.put(worker.id, worker);
         return worker;

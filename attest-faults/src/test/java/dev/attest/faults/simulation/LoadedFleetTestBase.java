@@ -5,6 +5,7 @@ import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreOptions;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
@@ -42,7 +43,8 @@ abstract class LoadedFleetTestBase {
                 1_000,
                 10_000,
                 3_600_000,
-                30_000);
+                30_000,
+                FeatureLevel.LATEST);
         StoreOptions storeOptions = new StoreOptions(4 << 20, 20_000, 5_000, 64 << 20, 1, 0, 4, 512);
         Scenario scenario = new Scenario(
                 taskCount,

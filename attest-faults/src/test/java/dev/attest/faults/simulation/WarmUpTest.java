@@ -14,6 +14,7 @@ import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.workload.TaskModel;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreOptions;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
@@ -116,8 +117,20 @@ class WarmUpTest {
     }
 
     private void startOwner() {
-        var settings =
-                new WorkerSettings(Workload.APPLICATION_ID, "", "", 1, 1, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000);
+        var settings = new WorkerSettings(
+                Workload.APPLICATION_ID,
+                "",
+                "",
+                1,
+                1,
+                100,
+                1 << 20,
+                200,
+                1_000,
+                10_000,
+                0,
+                30_000,
+                FeatureLevel.LATEST);
         var options = StoreOptions.forTests();
         var scenario = new Scenario(
                 1, 1, 0, settings, options, 1 << 20, 2, 5, 10_000, 0, 0, 10, 3, 1, 0, 1, 0, List.of(), null);

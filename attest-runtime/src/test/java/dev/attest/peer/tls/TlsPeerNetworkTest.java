@@ -26,6 +26,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,16 +36,21 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class TlsPeerNetworkTest {
+    private static final ConditionFactory WAIT = Awaitility.await()
+            .pollInSameThread()
+            .pollInterval(Duration.ofMillis(2))
+            .atMost(Duration.ofMinutes(1));
     private static final long TIMEOUT_MS = 60_000;
     private static final byte[] PAYLOAD = {1, 2, 3};
 
@@ -119,7 +125,7 @@ class TlsPeerNetworkTest {
         while (pending.size() < PeerClient.MAX_REQUEST_COUNT) {
             assertThat(sendQuery().join()).isEqualTo(PAYLOAD);
             pending.add(sendRequest(PeerService.FILE, PAYLOAD, 2 * TIMEOUT_MS));
-            waitUntil(() -> callers.size() == 2 * pending.size());
+            WAIT.until(() -> callers.size() == 2 * pending.size());
         }
 
         assertFailure(sendQuery(), Kind.UNREACHABLE);
@@ -242,9 +248,9 @@ class TlsPeerNetworkTest {
     void pingsReportIsolationFromKafka() {
         PeerWatch watch = client.network().watchWorker(server.id(), 10, () -> {});
         server.network().setIsolationSource(() -> 250);
-        waitUntil(() -> watch.getIsolationMs() == 250);
+        WAIT.until(() -> watch.getIsolationMs() == 250);
         server.network().setIsolationSource(() -> 0);
-        waitUntil(() -> watch.getIsolationMs() == 0);
+        WAIT.until(() -> watch.getIsolationMs() == 0);
 
         assertThat(watch.getState()).isEqualTo(State.CONNECTED);
     }
@@ -252,7 +258,7 @@ class TlsPeerNetworkTest {
     @Test
     void closedNetworkHasEnded() {
         PeerWatch watch = client.network().watchWorker(server.id(), 0, () -> {});
-        waitUntil(() -> watch.getState() == State.CONNECTED);
+        WAIT.until(() -> watch.getState() == State.CONNECTED);
 
         server.network().close();
 
@@ -291,7 +297,7 @@ class TlsPeerNetworkTest {
     void silenceIsMeasuredAndProvesNothing() throws Exception {
         PeerWatch watch = new WatchedServer().watch;
 
-        waitUntil(() -> watch.getSilenceMs() > 100);
+        WAIT.until(() -> watch.getSilenceMs() > 100);
         assertThat(waitForDisconnect(watch)).isEqualTo(State.UNKNOWN);
     }
 
@@ -311,7 +317,7 @@ class TlsPeerNetworkTest {
             PeerConnection connection = PeerConnection.acceptClient(key.createContext(fingerprint -> true), socket);
             assertThat(connection.readFrame(Integer.BYTES).type()).isEqualTo(Frame.WATCH);
             connection.writeFrame(Frame.PING, new byte[0]);
-            waitUntil(() -> watch.getState() == State.CONNECTED);
+            WAIT.until(() -> watch.getState() == State.CONNECTED);
         }
 
         void answerProbe(PeerKey answeringKey) throws Exception {
@@ -377,17 +383,7 @@ class TlsPeerNetworkTest {
     }
 
     private static State waitForDisconnect(PeerWatch watch) {
-        waitUntil(() -> watch.getState() != State.CONNECTED);
+        WAIT.until(() -> watch.getState() != State.CONNECTED);
         return watch.getState();
-    }
-
-    private static void waitUntil(BooleanSupplier condition) {
-        try {
-            while (!condition.getAsBoolean()) {
-                Thread.sleep(2);
-            }
-        } catch (InterruptedException e) {
-            throw new AssertionError("the condition did not hold within the test's timeout", e);
-        }
     }
 }
