@@ -38,8 +38,8 @@ The first plan for a rotation was: read the new claim back while the old one is 
 not enough (`NO_COMMIT_AFTER_RENEWAL`). A rival can fence, run and release while its tombstone for the old claim is lost;
 the control topic then shows nothing of it. So the session also commits once more on its old IDs.
 
-`producers.pml` holds for two IDs and three transactions (2.6 million states), and fails without each of ten rules. The
-search for three IDs was stopped before it ended. Two mistakes were the model's own: the abort of an empty transaction
+`producers.pml` holds for two IDs and three transactions (2.6 million states), and fails without each of ten rules. It
+also holds for the three IDs that a session has, with two transactions (25.8 million states, hash compaction). Two mistakes were the model's own: the abort of an empty transaction
 wrote a marker, and an atomic seal and send hid the need to rotate only between transactions.
 
 A commit record keeps the offset of its first claim, because that offset also says which definition the task ran under.
