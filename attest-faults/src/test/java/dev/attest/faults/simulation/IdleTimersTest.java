@@ -50,6 +50,21 @@ class IdleTimersTest extends LoadedFleetTestBase implements Workload {
         assertThat(checkers).hasSize(TASK_COUNT).allMatch(checker -> checker.getRecordCount() > 0);
     }
 
+    @Test
+    void openInputTransactionKeepsTimeFromAdvancing() {
+        startWorkers(1, 0, TASK_COUNT, 5_000);
+        producer.stop();
+        producer.appendToAll();
+        var transaction = environment.cluster().beginTransaction();
+        transaction.append(createInput(0, 0));
+        runFor(8_000);
+        assertThat(checkers.get(0).getPendingCount()).isPositive();
+        assertThat(checkers.get(1).getPendingCount()).isZero();
+        transaction.commit();
+        runFor(2_000);
+        assertThat(checkers.get(0).getPendingCount()).isZero();
+    }
+
     @Override
     void prepareEnvironment() {
         environment =
