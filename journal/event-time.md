@@ -8,7 +8,7 @@ These features must commit with the input, survive a rebuild, and cost nothing i
 
 All three are key-value stores whose keys start with a due time, so they need no recovery code of their own. A window's key
 is its closing time, which makes it its own timer. A value with a time to live carries its expiry time, and that alone
-decides reads; the index that reclaims the space is written once per key, not once per write.
+decides reads; the first index that reclaimed the space was written once per key; the last section replaces it.
 
 Due entries run one at a time, each as its own unit of work, and stream time is committed with them. A jump that fires a
 million timers therefore spreads over many commits instead of filling one write buffer.
@@ -52,3 +52,19 @@ difference.
 What remains: a short scan seeks in every run, and a hopping window pays one read and one write per overlap. Writing each
 record to one slice of time and merging the slices at the close would remove that factor, but needs a merge function in
 the API. It was not built.
+
+## Reclaiming expired entries without an index
+
+The index doubled every insert and every deletion, in memory, in the changelog and in the runs, and each expiry was a random read.
+
+| Option | Verdict |
+| --- | --- |
+| Drop expired entries in merges | Copies merge at different times, so their digests would differ |
+| One store per segment of time | A point read would visit every segment, and the format would change |
+| One index entry for many keys | Keeps the random reads |
+| A cursor that passes over the store twice per time to live (chosen) | About three sequential visits per entry, for up to half as much space again |
+
+The cursor is the only entry of the former index, so it survives a failover and needs no new format. An earlier release takes it
+for the entry of one key, which is harmless, but reclaims nothing that has no index entry. Stream time paces the steps: a pass in
+one piece would stall input, and so would free deletions if keys start with a time. `ExpiryPurgeTest` bounds space, work and
+pauses. [Other jobs](other-jobs.md) has the gain.
