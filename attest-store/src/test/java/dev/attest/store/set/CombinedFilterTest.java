@@ -57,6 +57,16 @@ class CombinedFilterTest {
     }
 
     @Test
+    void aBatchOfLookupsLoadsNoCoveredFilter() {
+        fixture.restart();
+        for (int id = -512; id < 0; id++) {
+            fixture.getBuffer().prefetch(KEY, createId(id));
+        }
+        assertThat(countFound(-512, 0, 1)).isZero();
+        assertThat(fixture.indexMemory.getRegionBytes()).isLessThan(2L * BATCHES_PER_WINDOW * BATCH_SIZE / 10);
+    }
+
+    @Test
     void loadedFiltersReplaceItsReads() {
         fixture.restart();
         fixture.runMaintenance();
