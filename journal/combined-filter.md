@@ -29,4 +29,15 @@ These runs were on a machine with a load average above 90.
 - That one load at a time leaves lookups enough of the disk. It took 40%, and the longest wait was 25 s.
 - That pausing the load during lookups fixes it. The wait was 34 s, with only 700 lookups a second: a group of records was one fetch, so even a backlog was looked up two or three records at a time. `CoalescingCursor` now joins them. It was timed only together with a longer pause.
 
-Not tried: scheduling tasks by the age of their input, and ending the pauses at a shorter backlog.
+## With a real limit
+
+The emulation charged reads and bytes to one queue. A control group limits them separately, and there the unchanged code took 5.3 s on two cores, in one run at a load average of 52. The jars and the class archive were evicted too, but not the JDK, and writes had no limit.
+
+The reads then stay at 3,000 a second until the backlog ends, so only the start and the order matter. A group of up to 512 lookups outlasted any turn, so all tasks got equal shares, whatever their rates. Running tasks now repay the excess of a turn, turns vary by 16 times with the lag instead of 4, and such lookups come 64 at a time. A load also pauses for 10 instead of 40 ms, since it hardly uses the reads.
+
+| One core | Load average | Highest median wait of a second, s | Longest wait, s |
+| --- | --- | --- | --- |
+| Equal shares | 120 to 145 | 8.1, 7.0 | 11.8, 10.7 |
+| Shares by lag | 190, 290 | 4.8, 6.4 | 6.9, 8.4 |
+
+So the longest wait is 2 s instead of 3.7 s above the median. The other runs of the final code, at load averages of 135 to 200 and with 0.5 to 2.8 s until the launch, took 8.7 and 18.3 s on one core, and 5.1, 9.2 and 12.4 s on two. **6 s is not shown**; that needs a quiet machine.

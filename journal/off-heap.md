@@ -57,6 +57,14 @@ The load of each line's first word is the largest single cost, and still has 12%
 
 Of the other samples, the checksums of `VersionLog` have 4%, flushes and merges 6%, and `CallRevocation` under 1%. `PartitionerEvidence.addKey` was not among the top methods. Outside the samples, the compilers take 9 s and the collector 3 s. C2 spends 0.2 to 0.8 s of wall time on the static initializer of `AESCrypt`, probably because the launcher lowers its package's thresholds.
 
+## Collections with default options
+
+A rebuild of 31 to 37 million UUIDs and a backlog of 3 million events, one run each, at a raised priority on a loaded machine. The longest pause was 39 ms with the launcher on one core, 20 ms with Java 17's defaults on two cores, and 82 ms with them on one. Without the priority, a worker on a contended core paused for up to 425 ms.
+
+**The serial collector misses 50 ms, and less data would not help:** those 82 ms were a full collection of 7 MB, which the JVM starts when its classes reach 21 MB. Only an option avoids it.
+
+The launcher lost `TLABSize=64k`: with G1 a worker has 200 to 205 MB resident after 9 s, with or without it.
+
 ## Wrong guess
 
 That a small young generation suffices. The serial collector's full collections still took 46 to 84 ms with no filter on the heap, and G1's barriers cost nothing measurable.

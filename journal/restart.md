@@ -75,3 +75,37 @@ Reading the JDK and the class archive ahead was not tried: the first second wait
   the import's lag. The checker reported 4,059 wrong results; those that it listed were imported IDs accepted in the first
   seconds, and the totals after them. That history was then used for timing only. The other runs waited for a lag of 0.
   The cause was later [proved and fixed](import.md#order).
+
+## 1.6 billion IDs
+
+The set-up of [off-heap.md](off-heap.md#results), with results checked. **Other work kept the machine's load average between 50 and 290, also on the pinned cores**, so identical runs differ by up to 2.6 times, and no gain below was isolated. Each change answers a defect that a trace showed.
+
+| Defect | Change |
+| --- | --- |
+| The first tasks to run took four fifths of the thread for small commits, and the last one was verified up to 3 s later | An owner's first MiB of changelog outranks running tasks. The spread fell to under 1 s |
+| Loads of covered filters began after 1.5 s, in the middle of a one-core recovery | They wait for its end, unless the lag is long or grows |
+| A batch of lookups loaded small covered filters on the task's thread | It uses the combined filter |
+| A process that lived 9 s wrote no checkpoint. In a series of kills the tails grew to 320 commits, and the stall from 4 to 37 s | The first checkpoints are spread over the whole interval |
+| The first commit waited 40 to 75 ms for LZ4's native library | A spare core loads it |
+
+| `kill -9` | Load average | Longest wait, s |
+| --- | --- | --- |
+| One core, before | 50 | 4.3, 4.6, 5.3, 5.7 |
+| One core, with the first two changes | 68 | 4.1, 4.2 |
+| One core, with all | 120; 220 | 4.3, 5.4, 8.0; 4.1, 4.5, 7.9 |
+| Two cores, with the first, second and fourth | 80 | 2.1, 2.1, 3.8 |
+| Two cores, with all | 120; 125; 130 | 2.4, 2.9, 4.8; 2.6, 2.7, 2.8; 4.5, 4.9, 5.1 |
+| The same with 160 million IDs | 115 | 2.4, 2.5, 2.7 |
+
+The only side-by-side comparison ran nine clusters on one otherwise idle machine, which overloaded it: p99 was 350 ms with empty state. Medians of six kills were 4.6 s before and 3.3 s after on two cores, and 28 and 14 s on one, where neither build always caught up between kills. A tenth of the state gave 3.3 and 6.4 s, and empty state on one core 5.2 s.
+
+**1.5 s is missed**, and what remains is the JVM's warm-up. Of the first 3.3 s of CPU time on one core, the compilers took 1.1 s, the task thread 0.5, lambda linkage 0.24, class initializers 0.17, opening the tasks 0.18, uncovered filters 0.16, class loading 0.08, the election and placement 0.13 and JNA 0.03. These overlap. The TLS key comes 2 s after the join, and the fence adds nothing to the claim.
+
+| Tried on two cores, in turn with the series of 2.1, 2.1 and 3.8 s | Longest wait, s |
+| --- | --- |
+| First-tier thresholds five times as high | 2.3, 2.6, 4.7 |
+| Less first-tier inlining | 2.0, 2.1, 2.3 |
+| Naming the logging provider and JNA's library path | 2.1, 2.3, 2.4 |
+| First tier only, which gives up the optimizing compiler | 1.6, 1.8, 3.3 |
+
+Not tried: replaying the tails before the placement arrives, and Java 25's cache of method profiles.
