@@ -108,7 +108,16 @@ With no standbys and 40 or 80 million imported IDs, one worker was destroyed. In
 
 Two changes were switched on and off every second or two in eight of those rebuilds, and dropped. The mean p99 of a second was 282 ms with neither (n=5), 251 ms when restores paused after a long step until the running tasks had no input left (n=6), 237 ms with background threads at nice 8 (n=7), and 296 ms with both (n=5). Applying a commit or building the index in slices was not tried.
 
+## The receiver ends the run
+
+An owner released a task as soon as it read the placement, which rests on a report up to 2 s old. It now runs the task until the receiver's claim, and a copy that is behind does not claim. That delays a move by one append, and adds nothing to the stall. A further handshake before the placement would have had the same race. Feature level 1 keeps the old order, because a receiver of the first release waits for the release.
+
+The floor is the old owner's last transaction, its tombstone, the barrier and the new owner's first transaction: about 13 replicated appends.
+
+Four one-core workers, 48 tasks and 40,000 events/s with Zipf 1 were restarted in turn, each beside two busy loops on its core. The longest waits of the four rounds were 1.2, 4.2, 2.7 and 2.3 s before, and 2.2, 1.0, 1.0 and 0.5 s with this change and many others: one checked run each, at a load average of 40 to 75. The 2.2 s followed a batch that tripled the load, so a batch now adds half. Later runs, at load averages of 120 to 330, had right results and meaningless times.
+
+A standby that cannot reach its changelog's leader still claims. The task then moves back as after any cut.
+
 ## Not solved
 
 - **25,000 events/s on a slow core, without dry runs.** Between the 5th and the 9th second of a new JVM, the first checkpoints and merges take up to 0.3 of the core, C2 up to 0.6, and a young collection up to 0.14 s. Linux shares the core evenly, so when it ran at half speed the tasks fell behind by up to 0.8 s, well after the move. Lower priorities for those threads need `-XX:ThreadPriorityPolicy=1`, which prints a warning for every user but root.
-- **Claiming while the old owner releases, or while the coordinator fences,** would save one append and one fetch. It changes the protocol, and was not built: from detection to running now takes 45 to 55 ms here.

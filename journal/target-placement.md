@@ -40,6 +40,16 @@ With 1,000 workers and 2,048 tasks the coordinator used 0.10 to 0.11 cores, with
 
 Still open: one of 24 runs of `GroupingTest` over 12 seeds ends with a worker on four brokers after all leaders have moved.
 
+## A second review
+
+Removed, because successors or preferred leaders subsume them: the adoption of a standby's claim, the backups' warm-up of the planner, the wait for stable leaders and one scope of the planner. The allowances for an outage, a start and an overload share one field.
+
+The code still grew. Both packages have 4,483 lines, against 4,289 before the review. The 3,650 above had been counted before the watchers, which now have 515. Status output has 332, and the planner 784. Another 183, for notifications and the reader that they share with heartbeats, are in `control`.
+
+Half the code would need fewer promises. Each of the large mechanisms has scenarios that need it: the broker probe, regrouping after a reassignment, even standbys, and weights by load.
+
+Found and left: a placement that is in flight when its owner is reported dead replaces the successor's, until the coordinator's next pass.
+
 ## An owner that cannot reach one broker
 
 A stall alone does not show whether a move would help. Moving on a timeout flaps during every broker failure, and a timeout that outlasts a leader election is too long.

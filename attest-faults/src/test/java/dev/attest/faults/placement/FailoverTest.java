@@ -16,6 +16,14 @@ class FailoverTest {
         return IntStream.range(0, Integer.getInteger("attest.placement.seeds", 5));
     }
 
+    private static List<ModelWorker> killAllWorkers(ModelApplication application) {
+        List<ModelWorker> workers = application.listLiveWorkers();
+        workers.forEach(ModelWorker::kill);
+        application.scheduler.runFor(3_000);
+        application.resetCounters();
+        return workers;
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void movesOnlyTasksOfKilledWorker(int seed) {
@@ -171,10 +179,7 @@ class FailoverTest {
     @MethodSource("listSeeds")
     void electsOneCoordinatorAndKeepsOwnersWhenAllWorkersRestartTogether(int seed) {
         ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
-        List<ModelWorker> workers = application.listLiveWorkers();
-        workers.forEach(ModelWorker::kill);
-        application.scheduler.runFor(3_000);
-        application.resetCounters();
+        List<ModelWorker> workers = killAllWorkers(application);
 
         for (ModelWorker worker : workers) {
             application.scheduler.schedule(
@@ -191,10 +196,7 @@ class FailoverTest {
     @MethodSource("listSeeds")
     void restartOfAllWorkersToleratesSlowCoordinator(int seed) {
         ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
-        List<ModelWorker> workers = application.listLiveWorkers();
-        workers.forEach(ModelWorker::kill);
-        application.scheduler.runFor(3_000);
-        application.resetCounters();
+        List<ModelWorker> workers = killAllWorkers(application);
         application.acquisitionMs = 3_000;
         workers.forEach(worker -> application.startSuccessor(worker).canFence = false);
         application.waitUntil(() -> application.ownerChangeCount == 24);
