@@ -34,5 +34,5 @@ nor were several workers that share one quota.
 Heartbeats cannot report the quota that holds them back. `attest status` therefore sends a produce request without records if an
 owner is silent, and reads its throttle time. A worker logs each long throttle of an append, also before it has joined.
 
-A throttled fetch is emptied and not charged, so large fetches lost to small ones: one task got nothing for 74 s. After a throttle,
-fetches now start again at 4 KB.
+A throttled fetch is emptied and not charged, so large fetches can lose to small ones. That is the likely reason why one task got nothing for 74 s. After a throttle,
+fetches now start again at 4 KB. The effect was not measured.
