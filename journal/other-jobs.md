@@ -43,9 +43,12 @@ Its write buffer size, its transactional stores and the DSL's window operators w
 
 ## Not reached
 
-Scans run at two to three times the peer, and their profile is flat. With skewed keys, the seeks in cached runs take 14%, the tree
+Scans run at 1.8 to 2.7 times the peer, and their profile is flat. With skewed keys, the seeks in cached runs take 14%, the tree
 11%, merging and copying entries 12%, writes 11%, flushes and merges 11%, and expiry 8%. Much of each is a chain of dependent
 cache misses. The peer drops a whole segment where attest deletes each entry, because its digest must follow.
+
+Timers and tumbling windows on large state are no faster than in the first release: 154,000 and 277,000 events/s against 159,000
+and 274,000, measured some minutes apart. Hopping windows on small state reach 2.8 times the peer, and were not profiled.
 
 Not built: a range filter for each run, which does not help a key with entries in all of them; and an ordered index of the whole
 cache, which would skip the runs until the state outgrows the heap, and then gain nothing.
