@@ -48,6 +48,8 @@ The code still grew. Both packages have 4,483 lines, against 4,289 before the re
 
 Half the code would need fewer promises. Each of the large mechanisms has scenarios that need it: the broker probe, regrouping after a reassignment, even standbys, and weights by load.
 
+An import into 40 workers left up to 63 copies on one, instead of 26. The likely cause: each task's measurement had covered another part of the burst, and the weights then drifted for minutes. Measurements are now discarded while most tasks have a backlog and no new input. That was tested in isolation only, and does not cover a burst beside live traffic.
+
 Found and left: a placement that is in flight when its owner is reported dead replaces the successor's, until the coordinator's next pass.
 
 ## An owner that cannot reach one broker

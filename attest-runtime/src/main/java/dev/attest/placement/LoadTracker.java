@@ -48,11 +48,15 @@ final class LoadTracker {
     private final double[] measuredMs;
     private final double[] weights;
 
+    /** For how long each task has worked off a backlog while hardly any input arrived. */
+    private final double[] drainingMs;
+
     LoadTracker(int taskCount) {
         samples = new Sample[taskCount];
         rates = new double[taskCount];
         measuredMs = new double[taskCount];
         weights = new double[taskCount];
+        drainingMs = new double[taskCount];
         Arrays.fill(weights, 1);
     }
 
@@ -88,8 +92,10 @@ final class LoadTracker {
                 || ownedMs >= MAX_CATCH_UP_MS;
         samples[partition] =
                 new Sample(heartbeat.worker(), previous.firstUptimeMs(), uptimeMs, arrivedCount, inputLag, isValid);
+        double rate = 1000.0 * (arrivedCount - previous.arrivedCount()) / elapsedMs;
+        boolean isDraining = rate <= BASE_RATE && copy.inputLag() > Member.MAX_CAUGHT_UP_INPUT_LAG;
+        drainingMs[partition] = isDraining ? drainingMs[partition] + elapsedMs : 0;
         if (previous.isValid()) {
-            double rate = 1000.0 * (arrivedCount - previous.arrivedCount()) / elapsedMs;
             measuredMs[partition] = Math.min(measuredMs[partition] + elapsedMs, Math.max(TIME_CONSTANT_MS, elapsedMs));
             rates[partition] += (rate - rates[partition]) * elapsedMs / measuredMs[partition];
         }
@@ -97,6 +103,9 @@ final class LoadTracker {
 
     /** Recomputes the weights. A task that has not been measured yet keeps its own. */
     void updateWeights() {
+        if (isDrainingBurst()) {
+            Arrays.fill(measuredMs, 0);
+        }
         int[] partitions = IntStream.range(0, rates.length)
                 .filter(partition -> measuredMs[partition] >= MIN_SAMPLE_INTERVAL_MS)
                 .toArray();
@@ -116,9 +125,18 @@ final class LoadTracker {
     /** Returns whether each task has been measured, or is not catching up after a long {@code observedMs} of heartbeats. */
     boolean areWeightsKnown(long observedMs) {
         return observedMs >= WARM_UP_MS
+                && !isDrainingBurst()
                 && IntStream.range(0, samples.length)
                         .allMatch(partition -> measuredMs[partition] >= MIN_SAMPLE_INTERVAL_MS
                                 || (observedMs >= 2 * WARM_UP_MS && !isCatchingUp(samples[partition])));
+    }
+
+    /** Each task's measurement has covered another part of a burst, such as an import, so they cannot be compared. */
+    private boolean isDrainingBurst() {
+        return Arrays.stream(drainingMs)
+                        .filter(durationMs -> durationMs >= WARM_UP_MS)
+                        .count()
+                > drainingMs.length / 2;
     }
 
     private static boolean isCatchingUp(@Nullable Sample sample) {

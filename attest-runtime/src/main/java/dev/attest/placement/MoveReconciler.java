@@ -178,12 +178,20 @@ final class MoveReconciler {
         for (Addition addition : additions) {
             TaskView task = addition.assignment().task;
             Inflow inflow = getInflow(addition.worker());
-            if (inflow.restoreBytes < settings.maxBytesInFlight()
+            if ((inflow.restoreBytes < settings.maxBytesInFlight() && !shouldDefer(addition))
                     || addition.worker().hasCopy(task)) {
                 addition.assignment().standbys.add(addition.worker());
                 inflow.restoreBytes += getBytes(task);
             }
         }
+    }
+
+    /** An optional copy waits while either of its two workers is behind with its input. */
+    private boolean shouldDefer(Addition addition) {
+        Assignment assignment = addition.assignment();
+        return assignment.standbys.size() >= cluster.standbyCount
+                && cluster.getCopyBytes(assignment.task) > settings.minCopyBytes()
+                && (addition.worker().isCatchingUp() || (assignment.owner != null && assignment.owner.isCatchingUp()));
     }
 
     private List<Placement> listChanges() {

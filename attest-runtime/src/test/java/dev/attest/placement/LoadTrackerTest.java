@@ -63,4 +63,22 @@ class LoadTrackerTest {
             assertThat(tracker.getWeight(0)).isEqualTo(1);
         }
     }
+
+    @Test
+    void burstThatTasksHaveMeasuredUnevenlyLeavesNoWeights() {
+        for (int second = 0; second <= 70; second += 2) {
+            long processedCount = Math.min(60_000, 1_000L * second);
+            long arrivedCount = Math.min(60_000, 10_000L * second);
+            // Task 0 has its whole burst before its first report.
+            report(
+                    second,
+                    createCopy(0, processedCount, 60_000 - processedCount),
+                    createCopy(1, processedCount, arrivedCount - processedCount));
+            if (second >= 12 && second < 60) {
+                assertThat(tracker.areWeightsKnown(1_000L * second)).isFalse();
+            }
+        }
+        assertThat(tracker.areWeightsKnown(70_000)).isTrue();
+        assertThat(List.of(tracker.getWeight(0), tracker.getWeight(1))).containsOnly(1.0);
+    }
 }

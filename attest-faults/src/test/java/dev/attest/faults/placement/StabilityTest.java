@@ -183,6 +183,17 @@ class StabilityTest {
     }
 
     @Test
+    void defersOptionalCopiesFromWorkersThatAreBehindButNotForEver() {
+        ModelApplication application = ModelApplication.start(1, 12, 2, 1);
+        application.copyBytes = 100 << 20;
+        application.listLiveWorkers().forEach(worker -> worker.extraInputLag = 200);
+        application.scheduler.runFor(3_000);
+        application.startWorker();
+
+        assertThat(application.waitUntil(() -> application.restoreCount > 0)).isBetween(27_000L, 35_000L);
+    }
+
+    @Test
     void ignoresUnreadableHeartbeats() {
         ModelApplication application = ModelApplication.start(1, 8, 4, 1);
 
