@@ -60,9 +60,11 @@ class IsolationTest {
                     .listLiveWorkers()
                     .forEach(worker -> worker.log.getConnection().setBlocked(true, true));
             application.scheduler.runFor(outageMs);
+            ModelWorker last = application.listSuccession().get(1);
             for (ModelWorker worker : application.listLiveWorkers()) {
-                worker.log.getConnection().setBlocked(false, false);
-                application.scheduler.runFor(outageMs / 10);
+                long delayMs = worker == last ? outageMs / 2 : 0;
+                application.scheduler.schedule(
+                        delayMs, () -> worker.log.getConnection().setBlocked(false, false));
             }
             application.scheduler.runFor(10_000);
         }
