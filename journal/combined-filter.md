@@ -40,4 +40,4 @@ The reads then stay at 3,000 a second until the backlog ends, so only the start 
 | Equal shares | 120 to 145 | 8.1, 7.0 | 11.8, 10.7 |
 | Shares by lag | 190, 290 | 4.8, 6.4 | 6.9, 8.4 |
 
-So the longest wait is 2 s instead of 3.7 s above the median. The other runs of the final code, at load averages of 135 to 200 and with 0.5 to 2.8 s until the launch, took 8.7 and 18.3 s on one core, and 5.1, 9.2 and 12.4 s on two. **6 s is not shown**; that needs a quiet machine.
+So the longest wait is 2 s instead of 3.7 s above the median. Other runs of the final code, at load averages of 135 to 200 and with 0.5 to 2.8 s until the launch, took 8.7 and 18.3 s on one core, and 5.1, 9.2 and 12.4 s on two. A last series, at 65 to 97, took 5.4, 6.0 and 6.3 s on one core, and 5.0, 5.3 and 7.1 s on two. So the result is near the target of 6 s, and two cores show no gain over the unchanged code.

@@ -92,9 +92,9 @@ The set-up of [off-heap.md](off-heap.md#results), with results checked. **Other 
 | --- | --- | --- |
 | One core, before | 50 | 4.3, 4.6, 5.3, 5.7 |
 | One core, with the first two changes | 68 | 4.1, 4.2 |
-| One core, with all | 120; 220 | 4.3, 5.4, 8.0; 4.1, 4.5, 7.9 |
+| One core, with all | 95; 120; 220 | 4.1, 4.3, 4.6; 4.3, 5.4, 8.0; 4.1, 4.5, 7.9 |
 | Two cores, with the first, second and fourth | 80 | 2.1, 2.1, 3.8 |
-| Two cores, with all | 120; 125; 130 | 2.4, 2.9, 4.8; 2.6, 2.7, 2.8; 4.5, 4.9, 5.1 |
+| Two cores, with all | 95; 120; 125; 130 | 2.0, 2.1, 2.2, 2.3; 2.4, 2.9, 4.8; 2.6, 2.7, 2.8; 4.5, 4.9, 5.1 |
 | The same with 160 million IDs | 115 | 2.4, 2.5, 2.7 |
 
 The only side-by-side comparison ran nine clusters on one otherwise idle machine, which overloaded it: p99 was 350 ms with empty state. Medians of six kills were 4.6 s before and 3.3 s after on two cores, and 28 and 14 s on one, where neither build always caught up between kills. A tenth of the state gave 3.3 and 6.4 s, and empty state on one core 5.2 s.
