@@ -18,18 +18,11 @@ import dev.attest.store.table.WindowedSetTable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One windowed set of a task: the runs, the memtables above them, and the buffer above those. */
 final class SetTable implements WindowedSetTable {
-    /** A scan of this many entries takes less time than the wait for a background job. */
-    private static final int MAX_INLINE_SCAN_COUNT = 1_024;
-
     private record RunBuckets(List<Run> runs, BucketLayout layout, Tally sum) {}
-
-    /** The combined buckets of the entries that the table held at {@code state}. */
-    private record AuditScan(SetState state, Tally held) {}
 
     private final String subject;
     private final PairHasher hasher;
@@ -57,8 +50,6 @@ final class SetTable implements WindowedSetTable {
     private @Nullable RunBuckets runBuckets;
 
     private boolean hasUnconfirmedExpiry;
-    private boolean isAuditScanDue;
-    private @Nullable AuditScan auditScan;
 
     private long sealedDigest;
 
@@ -213,59 +204,21 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable Migration startAudit() {
-        return state.hasDigests()
-                ? null
-                : createComparison(scanRuns(runs.getRuns(), state.getOrCreateBuckets(), () -> {}), () -> {});
-    }
-
-    private Tally scanRuns(List<Run> sources, BucketLayout buckets, Runnable cancellationCheck) {
-        return sources.stream()
-                .map(run -> run.scanDigests(buckets, hasher, cancellationCheck).combineBuckets(buckets))
-                .reduce(Tally.ZERO, Tally::plus);
+        if (state.hasDigests()) {
+            return null;
+        }
+        BucketLayout buckets = state.getOrCreateBuckets();
+        BucketDigests unflushed = new BucketDigests(buckets);
+        listLogs().forEach(unflushed::addLog);
+        Tally held = runs.getRuns().stream()
+                .map(run -> run.scanDigests(buckets, hasher, () -> {}).combineBuckets(buckets))
+                .reduce(unflushed.combineBuckets(buckets), Tally::plus);
+        return createComparison(held, () -> hasUnconfirmedExpiry = false);
     }
 
     @Override
     public boolean needsAudit() {
         return hasUnconfirmedExpiry && !state.hasDigests();
-    }
-
-    @Override
-    public @Nullable Migration pollAudit() {
-        if (!needsAudit()) {
-            return null;
-        }
-        if (RunSet.sumTallies(runs.getRuns()).count() <= MAX_INLINE_SCAN_COUNT) {
-            auditScan = createAuditScan().apply(() -> {});
-        }
-        if (auditScan != null && auditScan.state().equals(state)) {
-            return createComparison(auditScan.held(), () -> hasUnconfirmedExpiry = false);
-        }
-        isAuditScanDue = true;
-        return null;
-    }
-
-    /** The result takes a check for cancellation, and can run on any thread until a merge starts. */
-    private Function<Runnable, AuditScan> createAuditScan() {
-        SetState scanned = state;
-        List<Run> sources = runs.getRuns();
-        BucketLayout buckets = scanned.getOrCreateBuckets();
-        BucketDigests unflushed = new BucketDigests(buckets);
-        listLogs().forEach(unflushed::addLog);
-        return cancellationCheck -> new AuditScan(
-                scanned, scanRuns(sources, buckets, cancellationCheck).plus(unflushed.combineBuckets(buckets)));
-    }
-
-    private TableJob prepareAuditScan() {
-        Function<Runnable, AuditScan> scan = createAuditScan();
-        return new RunJob<AuditScan>(
-                runs.getRuns().stream()
-                        .mapToLong(run -> run.getFile().getLength())
-                        .sum(),
-                context -> scan.apply(context::checkCancelled),
-                result -> {
-                    auditScan = result;
-                    isAuditScanDue = false;
-                });
     }
 
     @Override
@@ -392,9 +345,6 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable TableJob prepareMerge(boolean isComplete) {
-        if (isAuditScanDue) {
-            return prepareAuditScan();
-        }
         if (flushedState.buckets() != null && !hasScannedRuns) {
             Run run = findRunWithoutDigests();
             if (run != null) {

@@ -31,10 +31,6 @@ public interface WindowedSetTable extends Table {
     /** Returns whether only the manifest says that the entries which the runs lack have expired. */
     boolean needsAudit();
 
-    /** Returns the comparison that {@link #needsAudit} asks for, or null until a merge job has scanned the runs. */
-    @Nullable
-    Migration pollAudit();
-
     /** Returns the view through the uncommitted layers, after {@link #openBuffer}. */
     WindowedSetBuffer getBuffer();
 

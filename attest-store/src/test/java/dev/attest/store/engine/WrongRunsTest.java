@@ -275,23 +275,49 @@ class WrongRunsTest {
     }
 
     @Test
-    void copyOfVersion1WithExpiredEntriesPassesItsAudit() {
-        writeRuns(FormatVersion.V1);
-        nowSeconds += 604_801;
-        memberCount = 1_000;
-        writeRuns(FormatVersion.V1);
+    void smallCopyOfVersion1WithExpiredEntriesPassesItsAudit() {
+        memberCount = 500;
+        writeRunsAfterExpiry();
         try (StateDirectory directory = openDirectory()) {
             TaskStore store = directory.openTask(IDENTITY);
-            IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
-        }
-        try (StateDirectory directory = openDirectory()) {
-            TaskStore store = directory.openTask(IDENTITY);
+            commitEntry(store, store.openWriteBuffer(DEFINITIONS));
             assertThat(store.needsAudit()).isTrue();
-            assertThat(store.startAudit()).isNull();
-            IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
             DigestMigration audit = store.startAudit();
             log.subList((int) audit.getStartOffset(), log.size()).forEach(commit -> audit.addCommit(commit.record()));
             assertThat(store.needsAudit()).isFalse();
+        }
+    }
+
+    @Test
+    void largeCopyOfVersion1RunsWithoutReadingItsChangelog() {
+        memberCount = 30_000;
+        writeRunsAfterExpiry();
+        try (StateDirectory directory = openDirectory()) {
+            assertThat(directory.openTask(IDENTITY).needsAudit()).isFalse();
+        }
+    }
+
+    @Test
+    void smallCopyOfVersion1RunsWithoutReadingALongChangelog() {
+        writeRunsAfterExpiry();
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            assertThat(store.needsAudit()).isTrue();
+            WriteBuffer buffer = store.openWriteBuffer(DEFINITIONS);
+            memberCount = 0;
+            IntStream.range(0, 500).forEach(unused -> commitEntry(store, buffer));
+            assertThat(store.needsAudit()).isFalse();
+        }
+    }
+
+    /** Leaves a manifest of version 1 that counts expired entries. */
+    private void writeRunsAfterExpiry() {
+        writeRuns(FormatVersion.V1);
+        nowSeconds += 604_801;
+        writeRuns(FormatVersion.V1);
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
         }
     }
 
