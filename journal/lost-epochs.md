@@ -29,6 +29,10 @@ If the other history is itself compacted before the task returns, the log looks 
 values that the log had lost. A stale value is worse than a halt, so the first option now applies. The point of divergence is
 only an upper bound when a whole epoch is lost.
 
+`OffsetsForLeaderEpoch` cannot tell the two apart either. In the source of 4.2.2 and 4.4.0 it calls
+`Partition.lastOffsetForLeaderEpoch`, as the validation of a fetch does, and only the leader answers it. A needless halt takes four
+events while a task is behind: an election, the compaction of that whole epoch, a new replica, and its election.
+
 ## Found on the way
 
 With `client.rack`, only the leader's verdict was final, but a leader redirects a request that names a rack before it

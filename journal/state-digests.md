@@ -34,8 +34,12 @@ A copy that has not finished its scan when the digests arrive finishes it before
 ## Before the migration
 
 A manifest that called live IDs expired ran until the migration found it, and at feature level 1 for ever: 1,951 of 1,951 retries
-were accepted again. Without digests only the changelog can show that, so such a copy now waits for the pass, as a standby where
-possible. It costs a read of the changelog at each start until the migration, which was not timed at full size. A manifest that
-counts nothing as expired needs no pass, since the logged tally covers its runs. Stopping the pass once the expired entries explain
-the difference would shorten it; that was not built. With 91 tasks on a disk of 15 jobs a second, the scans queued for over 25 s, so
-small copies are scanned inline.
+were accepted again. Without digests only the changelog can show that. A manifest that counts nothing as expired needs no pass,
+since the logged tally covers its runs.
+
+| Option | Consequence |
+| --- | --- |
+| Every such copy waits for the pass | Built first, and withdrawn. After one window every copy counts expired entries, so each start of an intact disk read as much as a rebuild, and a standby followed nothing meanwhile |
+| Remember a passed comparison in the manifest | Still costs one rebuild per copy, and a forged manifest would set the flag |
+| Stop once the expired entries explain the difference | Proves nothing about imported entries, whose stamps are not in commit order |
+| **Wait only if the pass is short** | Chosen: at most 256 KiB and 500 commits. No crash or disk fault produces such a manifest, since it needs a valid checksum and a matching tally. A large forged copy runs until the migration finds it |
