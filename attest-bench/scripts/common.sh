@@ -7,9 +7,9 @@ first_query_port=8080
 work_directory=$(mktemp -d)
 
 stop_processes() {
-  jobs -p | xargs -r kill -9 || true
+  jobs -p | xargs -r kill -9 2>/dev/null || true
   wait 2>/dev/null
-  "$attest" cluster status --directory "$work_directory/cluster" | awk '/^broker.*running/ { print $3 }' | xargs -r kill -9 || true
+  "$attest" cluster status --directory "$work_directory/cluster" | awk '/^broker.*running/ { print $3 }' | xargs -r kill -9 2>/dev/null || true
   sleep 1
   rm -rf "$work_directory"
 }
@@ -23,12 +23,9 @@ start_application() {
     "$attest" payments --bootstrap-server $bootstrap --state-directory "$work_directory/worker-$index" \
       --query-port $((first_query_port + index)) "${@:4}" >"$work_directory/worker-$index.log" 2>&1 &
   done
-  # A worker's first query needs an answer from every task.
   local deadline=$((SECONDS + 300))
-  for ((port = first_query_port; port < first_query_port + $3; port++)); do
-    until [[ $(curl -s -o /dev/null -w '%{http_code}' "http://127.0.0.1:$port/totals?merchant=none") == 404 ]]; do
-      ((SECONDS < deadline)) || { echo "not every task is running after 300 s" >&2 && exit 1; }
-      sleep 1
-    done
+  until [[ $("$attest" status --bootstrap-server $bootstrap 2>&1) == *" $2 of $2 tasks running on $3 workers"* ]]; do
+    ((SECONDS < deadline)) || { echo "not every task is running after 300 s" >&2 && exit 1; }
+    sleep 1
   done
 }
