@@ -29,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -165,6 +166,28 @@ class ProtocolFaultIT {
                 assertThat(offsets).doesNotContain(0L);
                 return offsets.equals(List.of(1L, 1L));
             });
+        }
+    }
+
+    @Test
+    void concurrentOffsetLookupsShareTheirLeaderConfirmations() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            fixture.waitFor(log.append(fixture.getInput(1), null, new byte[1]));
+            AtomicInteger requestCount = new AtomicInteger();
+            cluster.treatments = api -> {
+                requestCount.addAndGet(api == ApiKeys.DESCRIBE_TOPIC_PARTITIONS ? 1 : 0);
+                return Treatment.NONE;
+            };
+            var lookups = IntStream.range(0, 1_000)
+                    .mapToObj(index -> log.getHighWatermark(fixture.getInput(index % KafkaFixture.PARTITION_COUNT)))
+                    .toList();
+            for (int index = 0; index < lookups.size(); index++) {
+                assertThat(fixture.waitFor(lookups.get(index)))
+                        .isEqualTo(index % KafkaFixture.PARTITION_COUNT == 1 ? 1 : 0);
+            }
+            assertThat(requestCount.get()).isBetween(1, lookups.size() - 1);
         }
     }
 

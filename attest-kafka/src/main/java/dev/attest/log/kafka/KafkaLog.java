@@ -276,8 +276,8 @@ public final class KafkaLog implements Log {
     }
 
     private CompletableFuture<Long> getConfirmedOffset(OffsetLookup lookup, TopicPartition partition) {
-        return LeaderConfirmation.confirmLeader(requests, partition, minInSyncCounts.getOrDefault(partition.topic(), 1))
-                .thenCompose(confirmed -> lookup.getOffset(requests, partition));
+        return LeaderConfirmation.getConfirmedOffset(
+                requests, lookup, partition, minInSyncCounts.getOrDefault(partition.topic(), 1));
     }
 
     @Override

@@ -1,16 +1,21 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponsePartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 
@@ -19,14 +24,15 @@ import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
  * on {@code min.insync.replicas} replicas, each of which knows the successor's epoch ({@code journal/deposed-leaders.md}).
  */
 public final class LeaderConfirmation {
+    private static final int PAGE_SIZE = 128;
     private static final long TIMEOUT_MS = 2_000;
     private static final RequestLoop.Policy POLICY = new RequestLoop.Policy(0, TIMEOUT_MS, /* isRepeatable= */ false);
 
     private LeaderConfirmation() {}
 
-    /** After this succeeds, an {@link OffsetLookup} covers every record that was acknowledged before the call. */
-    public static CompletableFuture<Void> confirmLeader(
-            RequestLoop loop, TopicPartition partition, int minInSyncCount) {
+    /** Returns an offset from a leader that has every record that was acknowledged before the call. */
+    public static CompletableFuture<Long> getConfirmedOffset(
+            RequestLoop loop, OffsetLookup lookup, TopicPartition partition, int minInSyncCount) {
         AtomicReference<Optional<Integer>> knownEpoch = new AtomicReference<>();
         Route leader = connections -> {
             knownEpoch.set(connections.getMetadata().currentLeader(partition).epoch);
@@ -38,7 +44,9 @@ public final class LeaderConfirmation {
                         loop.getDefaultPolicy(),
                         partition,
                         epoch -> Optional.of(epoch).equals(knownEpoch.get()))
-                .thenCompose(state -> askFollowers(loop, partition, state, minInSyncCount));
+                // Both answers are newer than the call, so their order does not matter.
+                .thenCompose(state -> askFollowers(loop, partition, state, minInSyncCount)
+                        .thenCombine(lookup.getOffset(loop, partition), (confirmed, offset) -> offset));
     }
 
     private static CompletableFuture<Void> askFollowers(
@@ -85,25 +93,52 @@ public final class LeaderConfirmation {
             RequestLoop.Policy policy,
             TopicPartition partition,
             IntPredicate isExpectedEpoch) {
-        var request = new DescribeTopicPartitionsRequestData()
-                .setTopics(List.of(new DescribeTopicPartitionsRequestData.TopicRequest().setName(partition.topic())))
-                .setResponsePartitionLimit(1)
-                .setCursor(new DescribeTopicPartitionsRequestData.Cursor()
-                        .setTopicName(partition.topic())
-                        .setPartitionIndex(partition.partition()));
-        return loop.call(route, policy, new DescribeTopicPartitionsRequest.Builder(request), response -> {
-            response.errorCounts().keySet().forEach(Errors::maybeThrow);
-            var state = ((DescribeTopicPartitionsResponse) response)
-                    .data()
-                    .topics()
-                    .find(partition.topic())
-                    .partitions()
-                    .get(0);
-            if (!isExpectedEpoch.test(state.leaderEpoch())) {
-                throw new NotLeaderOrFollowerException(
-                        "the leader of " + partition + " is changing: a replica has epoch " + state.leaderEpoch());
-            }
-            return state;
-        });
+        return loop.call(
+                route,
+                policy,
+                new Page(partition.topic(), partition.partition() / PAGE_SIZE),
+                new EpochCheck(partition, isExpectedEpoch));
+    }
+
+    private record EpochCheck(TopicPartition partition, IntPredicate isExpectedEpoch) {}
+
+    /** A request describes a range of one topic's partitions, so the checks within {@link #PAGE_SIZE} partitions share one. */
+    private record Page(String topic, int index)
+            implements RequestType<EpochCheck, DescribeTopicPartitionsResponsePartition> {
+        @Override
+        public AbstractRequest.Builder<?> createRequest(List<EpochCheck> checks, BrokerConnections connections) {
+            IntSummaryStatistics range = checks.stream()
+                    .mapToInt(check -> check.partition().partition())
+                    .summaryStatistics();
+            return new DescribeTopicPartitionsRequest.Builder(new DescribeTopicPartitionsRequestData()
+                    .setTopics(List.of(new DescribeTopicPartitionsRequestData.TopicRequest().setName(topic)))
+                    .setResponsePartitionLimit(range.getMax() - range.getMin() + 1)
+                    .setCursor(new DescribeTopicPartitionsRequestData.Cursor()
+                            .setTopicName(topic)
+                            .setPartitionIndex(range.getMin())));
+        }
+
+        @Override
+        public Function<EpochCheck, DescribeTopicPartitionsResponsePartition> readResponse(
+                List<EpochCheck> checks, AbstractResponse response) {
+            var description =
+                    ((DescribeTopicPartitionsResponse) response).data().topics().find(topic);
+            return check -> {
+                Errors.forCode(description.errorCode()).maybeThrow();
+                // The broker's max.request.partition.size.limit can shorten the range.
+                var state = description.partitions().stream()
+                        .filter(candidate ->
+                                candidate.partitionIndex() == check.partition().partition())
+                        .findFirst()
+                        .orElseThrow(() -> new UnknownTopicOrPartitionException(
+                                "a replica did not describe " + check.partition()));
+                Errors.forCode(state.errorCode()).maybeThrow();
+                if (!check.isExpectedEpoch().test(state.leaderEpoch())) {
+                    throw new NotLeaderOrFollowerException("the leader of " + check.partition()
+                            + " is changing: a replica has epoch " + state.leaderEpoch());
+                }
+                return state;
+            };
+        }
     }
 }
