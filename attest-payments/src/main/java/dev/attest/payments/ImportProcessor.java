@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Visitor {
     private static final Logger LOG = LoggerFactory.getLogger(ImportProcessor.class);
 
+    /** The store refers to its last prefetched IDs until the commit, and collections copy those of every task. */
+    private static final int MAX_PREFETCH_COUNT = 512;
+
     private final WindowedSet<byte[], byte[]> seenIds;
     private final KeyValueStore<byte[], Total> totals;
     private final KeyValueStore<byte[], byte[]> importedTotals;
@@ -66,7 +69,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
             ImportMarker.decodeMarkers(markers).forEach(openImports::applyMarker);
         }
         ImportBatch.visitEntries(record.requireValue(), this);
-        additions.forEach(Runnable::run);
+        applyAdditions();
     }
 
     @Override
@@ -74,6 +77,14 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         addMerchant(merchant);
         seenIds.prefetch(merchant, paymentId);
         additions.add(() -> seenIds.add(merchant, paymentId, stampMs));
+        if (additions.size() == MAX_PREFETCH_COUNT) {
+            applyAdditions();
+        }
+    }
+
+    private void applyAdditions() {
+        additions.forEach(Runnable::run);
+        additions.clear();
     }
 
     @Override
