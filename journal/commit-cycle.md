@@ -39,7 +39,8 @@ not enough (`NO_COMMIT_AFTER_RENEWAL`). A rival can fence, run and release while
 the control topic then shows nothing of it. So the session also commits once more on its old IDs.
 
 `producers.pml` holds for two IDs and three transactions (2.6 million states), and fails without each of ten rules. It
-also holds for the three IDs that a session has, with two transactions (25.8 million states, hash compaction). Two mistakes were the model's own: the abort of an empty transaction
+also holds for the three IDs that a session has, with three transactions: 206 million states in 26 minutes and 8.3 GB.
+That search used hash compaction (`-DHC4`), where a collision can hide a state. Two mistakes were the model's own: the abort of an empty transaction
 wrote a marker, and an atomic seal and send hid the need to rotate only between transactions.
 
 A commit record keeps the offset of its first claim, because that offset also says which definition the task ran under.

@@ -55,7 +55,8 @@ successor has appended takes part. So it accepts the delayed batch just as it wo
 The age limit is the best variant for plain consumers. It tolerates any pause and any worker's clock, because a batch
 that outlives the state is too old to append. But it trusts the brokers' clocks, forbids early deletion of outputs, and
 takes over the record timestamp, where results now carry their event time. With event times, a replay of old input would let
-the state expire at the broker's next check, after minutes and not a day. Timestamps in the far future prevent expiry, but also retention by time.
+the state expire at the broker's next check, after minutes and not a day.
+Timestamps in the far future prevent expiry, but also retention by time.
 
 Not modeled: a principal for each session whose ACL the successor revokes, and markers written by the workers on brokers
 without transaction verification. Both need an administrator's rights. Publishing inside a transaction is safe, and slower than the product.

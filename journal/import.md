@@ -137,3 +137,18 @@ command then sent 17 M rows in 6 s, and its single worker needed 5.5 µs of CPU 
 
 Eight producers, each for a range of partitions, were meant to let the broker work in parallel. The one run took 56 s under a higher
 load, and showed no gain, so they were dropped.
+
+## Collections, and a quiet machine
+
+A flight recording of one worker with 512 tasks and four threads showed 8 s of collection pauses in an import of 35 s, and 1.1 KB
+allocated per row. Its largest method, the search for a stamp's digest bucket, had 8% of the samples. Every task kept its last batch as
+thousands of small objects. IDs are now applied in groups of 512 and then released. Two alternating pairs of runs, 10 M rows, at a load of 77 to 98:
+
+| | Before | After |
+| --- | --- | --- |
+| Collection pauses, s | 6.9, 4.5 | 3.8, 2.7 |
+| Worker CPU per row, µs | 5.4, 4.9 | 5.2, 4.2 |
+| Duration, s | 26.2, 21.8 | 22.0, 18.6 |
+
+On a [quiet machine](../docs/migration.md#import-speed), 60 M rows then took 43.7, 28.9 and 34.0 s. **The median of 1.76 M rows/s misses
+the target of 2 M.** For about the first half of each import, half of the cores or more were idle. The cause of that was not found.

@@ -36,6 +36,14 @@ A revocation is permanent, so no report has to be ordered against it. A task rep
 
 ## Figures
 
-Three brokers, three workers, 39 tasks and 7,500 events/s shared 32 cores with other work, at a load average of 60 to 110. One client sent up to 200 queries/s to random workers. In six periods of 15 to 20 s after the first of each run, the p50 was 3.8 to 13 ms and the p99 10 to 35 ms. These runs predate the lookup of the control topic. A query passes through about a dozen threads, so it is sensitive to such load; a quiet machine is not measured. In the first period, with cold JVMs, the p99 was 17 to 135 ms.
+Three brokers, three workers, 39 tasks and 7,500 events/s shared 32 cores with other work, at a load average of 60 to 110. One client sent up to 200 queries/s to random workers. In six periods of 15 to 20 s after the first of each run, the p50 was 3.8 to 13 ms and the p99 10 to 35 ms. These runs predate the lookup of the control topic. A query passes through about a dozen threads, so it is sensitive to such load. In the first period, with cold JVMs, the p99 was 17 to 135 ms.
 
 The p99 wait of results was 151 to 206 ms with queries, and 140 to 221 ms without, in four alternating pairs.
+
+## A quiet machine
+
+[The manual](../docs/queries.md#latency) has the figures. **The p99 of 14 to 16 ms misses the target of 10 ms.** It was still falling after 3,600 queries, from 17 to 20 ms in the period before; a longer quiet run was not made. At a load of about 75, the p99 was 33 to 196 ms in the seven periods after the first, and the results' p50 was higher with queries in six of them.
+
+With [confirmed leaders](deposed-leaders.md), a query sends eight requests to brokers, and each of its two lookups took three round trips. The followers are now asked in parallel with the offset, which leaves two. Confirmations also had a request each, one at a time per connection, so a worker's first query sent thousands for 2,048 tasks. Those within 128 partitions now share one. Neither change was timed against the old code.
+
+Wrong guess: that paced fetches delay the read of the control topic. Its interval is zero while queries wait for it.
