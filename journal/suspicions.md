@@ -15,7 +15,7 @@ The suspicion is written at half the timeout, so its refutation overlaps the oth
 
 Watchers are three ring neighbors, not the successors. A worker with 13 tasks has up to 13 successors, which would be 260 pings a second instead of 30, and new handshakes after every move. The price is the 1 R of the report after a kill. The watcher starts the fence during that append, so the abort and its markers do not pay it.
 
-A worker that is cut off from Kafka alone keeps sending pings, and is replaced after 1 s as before. Letting it stop its pings when an append is late would turn every slow broker into a wave of suspicions that are slow to refute.
+A worker that is cut off from Kafka alone kept sending pings, and was replaced after 1 s as before. [failover-steps.md](failover-steps.md) ends that.
 
 ## Successors
 
