@@ -55,7 +55,7 @@ The first version had a fixed probe timeout. Simulation seed 278, whose round tr
 
 Six alternating injections into new one-core workers on a second, noisy machine took 1.28 s (1.08 to 1.47) before and 0.64 s (0.55 to 1.29) after. A pause took 0.55 and 0.58 s there, and a pause of 400 ms, which causes a wrong verdict, 0.53 and 0.56 s.
 
-**One broker.** The probes began only when the task's stall was reported, after 1.25 s. They now begin when a response is 500 ms overdue. At a load average of 45 the stalls were 2.3, 2.9 and 3.1 s before, and at 50 to 100 they were 1.2, 1.6, 1.9 and 2.4 s after. On the second machine the gain was within the noise. In three of the latter that broker also led the heartbeats, so the worker was simply declared dead after 1 s.
+**One broker.** The probes began only when the task's stall was reported, after 1.25 s. They now begin when a response is 500 ms overdue. At a load average of 45 the stalls were 2.3, 2.9 and 3.1 s before, and at 50 to 100 they were 1.2, 1.6, 1.9 and 2.4 s after. On the second machine the gain was within the noise. In three of those four injections the broker also led the heartbeats, so the worker was simply declared dead after 1 s.
 
 ## Overload
 
