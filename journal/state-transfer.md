@@ -58,6 +58,22 @@ before and 4 µs after. With default options that needs about 11,000 calls, whic
 | 5 million | 7.1, 7.5 | 13.5, 17.3 | 7.5, 7.7 | 34, 34 | 0.3 |
 | 100 million, first version of this design | 23, 36, 39 | | | | |
 | 100 million | 18.9, 18.9, 19.4 | | | | 2.1 |
+| 30 million, of 5 million uniform merchants | 20.5 | | 41.0 | | 1.8 |
+
+| p99 meanwhile, as a multiple | Each run |
+| --- | --- |
+| Source; 100 million IDs | 1.02, 1.02, 1.09 |
+| Source; 5 million IDs | 1.09, 1.30 |
+| Source; 5 million merchants | 4.64 |
+| Source and target run tasks | 0.78, 0.90, 1.29, 2.31; with a `Thread.yield` per 256 KiB of the audit (rejected) 0.80, 1.00, 1.61 |
+
+The baseline varied from 110 to 200 ms with the machine's load, so these ratios are rough.
+
+**On 40 one-core workers with 5 GB each,** a destroyed disk of 5.8 GB was back in 125 to 165 s. But workers that took over
+tasks and received copies at once let input wait for up to 85 s, and sources for 1 s: the kernel divides a core evenly
+among threads, and a transfer has five. A copy that lacked disk space also fell back to a rebuild that needed as much. So
+new copies now yield to late tasks, and wait for space. A complete pause was rejected, because a stopping owner would time
+out during a long backlog. All figures here precede that change.
 
 **The target is missed on this machine:** 5.3 million IDs/s with 100 million IDs. The fixed part decides for small state.
 Most of it is the [warm-up](handover.md) and its compilation, for which the first `STANDBY` report waits. Reporting a copy
@@ -66,8 +82,11 @@ heartbeat, and rolling restarts would have to wait for that field. Untried: reus
 
 ## Found by the tests
 
+1,000 seeds with 31,470 crashes passed, in which 1,091 transfers were published and 621 failed.
+
 - When a source died, each queued task waited for a timeout of its own, two at a time. One timeout now fails them all.
 - A source's rate limit had no effect on checkpoints of one window of chunks, because the next stream did not inherit the pause.
+- A transfer that outlasted the truncation delay was wiped and repeated for ever. It now watches the log start, and a restore publishes one at most.
 - A new owner kept the files of its failed transfer.
 - The test of a stopping owner passed without the rule that it tests: of 12 tasks, one always finished in time.
 

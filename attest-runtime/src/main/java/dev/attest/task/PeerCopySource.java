@@ -6,6 +6,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.LogException;
 import dev.attest.protocol.Follower;
 import dev.attest.runtime.Backoff;
+import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.StoreException;
 import dev.attest.store.TransferProgress;
 import dev.attest.transfer.CheckpointClient;
@@ -23,6 +24,7 @@ final class PeerCopySource {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopySource.class);
     private static final long MIN_RETRY_DELAY_MS = 20;
     private static final long MAX_RETRY_DELAY_MS = 5_000;
+    private static final long DISK_POLL_INTERVAL_MS = 1_000;
 
     /** A copy that has commits replays this long first. Most replays end sooner, and the others yield an estimate. */
     private static final long REPLAY_SAMPLE_MS = 1_000;
@@ -46,6 +48,11 @@ final class PeerCopySource {
     private long nextAttemptMs = Long.MIN_VALUE;
     private long firstAttemptMs;
     private long reservedBytes;
+    private long awaitedBytes;
+
+    /** One transfer per restore: if it outlasted the truncation delay, so that the copy is wiped, the next would too. */
+    private boolean hasPublished;
+
     private int refusalCount;
     private int attemptCount;
     private int failureCount;
@@ -63,15 +70,22 @@ final class PeerCopySource {
 
     /** Does a bounded amount of work. Returns false if {@code follower} should read the changelog now. */
     boolean advanceCopy(Follower follower, boolean isOwner, TaskHost host) {
-        if (transfer == null && (isOwner || !context.transfers().isEnabled())) {
+        if (transfer == null && isOwner) {
             // If another worker had the state, placement would make that one the owner.
             finishRestore();
             return false;
         }
         if (transfer == null) {
-            copy.open();
+            boolean isPaused = !copy.open().isComplete()
+                    && context.transfers().getThrottle().pollPause(host);
+            if (hasPublished || !context.transfers().isEnabled()) {
+                return isPaused;
+            }
+            if (isAwaitingDiskSpace(host)) {
+                return true;
+            }
             if (!pollOffer(follower, host)) {
-                return isAwaitingOffer(host);
+                return isPaused || isAwaitingOffer(host);
             }
             if (!copy.pollCheckpoint(host)) {
                 return true;
@@ -164,7 +178,6 @@ final class PeerCopySource {
         try {
             if (transfer == null) {
                 transfer = startTransfer(current, follower, host);
-                reserveDiskSpace(transfer.getProgress());
             }
             // The changelog must take over before placement takes the copy for a stuck one. An owner's input waits.
             if (!transfer.poll(context.settings().progressTimeoutMs() / (isOwner ? 10 : 3))) {
@@ -178,12 +191,14 @@ final class PeerCopySource {
                     current.client().source(),
                     elapsedMs);
             finishRestore();
+            hasPublished = !isOwner;
             context.listener().onTransferEnd(partition, true);
         } catch (TransferException | StoreException | LogDamageException | LogException e) {
             // If the fault is the disk's or the log's, the follower finds it too.
             LOGGER.warn(
-                    "Task {}: reading the changelog, because the transfer from worker {} failed: {}",
+                    "Task {}: {}, because the transfer from worker {} failed: {}",
                     partition,
+                    awaitedBytes > 0 ? "waiting for disk space" : "reading the changelog",
                     current.client().source(),
                     e.getMessage());
             endAttempt();
@@ -195,7 +210,7 @@ final class PeerCopySource {
                 deleteReceivedFiles();
             }
         }
-        return false;
+        return awaitedBytes > 0;
     }
 
     private Transfer startTransfer(Attempt current, Follower follower, TaskHost host) {
@@ -205,16 +220,34 @@ final class PeerCopySource {
                 current.client(),
                 current.offer().join(),
                 follower.getChangelog(),
-                manifest -> copy.receiveCheckpoint(manifest, host));
+                manifest -> openReceiver(manifest, host));
     }
 
-    /** A transfer fills a disk faster than {@link DiskSpace} samples it, and running tasks must not fail for that. */
-    private void reserveDiskSpace(TransferProgress progress) {
+    /** Reserves the space, because a transfer fills a disk faster than {@link DiskSpace} samples it. */
+    private CheckpointReceiver openReceiver(byte[] manifest, TaskHost host) {
+        boolean isEmpty = copy.getLastCommit() == null;
+        CheckpointReceiver receiver = copy.receiveCheckpoint(manifest, host);
+        TransferProgress progress = receiver.getProgress();
         long missingBytes = progress.totalBytes() - progress.receivedBytes();
         if (!context.diskSpace().tryReserveBytes(missingBytes)) {
-            throw new StoreException("its " + missingBytes + " bytes would leave too little free disk space", null);
+            receiver.close();
+            // A rebuild would need the same space, but a replay less.
+            awaitedBytes = isEmpty ? missingBytes : 0;
+            throw new TransferException("its " + missingBytes + " bytes would leave too little free disk space");
         }
         reservedBytes = missingBytes;
+        return receiver;
+    }
+
+    private boolean isAwaitingDiskSpace(TaskHost host) {
+        if (awaitedBytes > 0 && host.hasReached(nextAttemptMs)) {
+            nextAttemptMs = host.getNowMs() + DISK_POLL_INTERVAL_MS;
+            if (context.diskSpace().tryReserveBytes(awaitedBytes)) {
+                context.diskSpace().releaseBytes(awaitedBytes);
+                cancelRestore();
+            }
+        }
+        return awaitedBytes > 0;
     }
 
     /** Ends the transfer, if any. Its complete files stay for the next one. */
@@ -223,6 +256,8 @@ final class PeerCopySource {
         restoreStartMs = Long.MAX_VALUE;
         nextAttemptMs = Long.MIN_VALUE;
         offerBackoff = createBackoff();
+        awaitedBytes = 0;
+        hasPublished = false;
         refusalCount = 0;
         attemptCount = 0;
         failureCount = 0;

@@ -80,6 +80,9 @@ final class ChunkStream implements AutoCloseable {
     }
 
     private boolean pollRateLimits() {
+        if (client.service().getThrottle().pollPause(scheduling)) {
+            return false;
+        }
         if (!isNextChunkReserved) {
             isNextChunkReserved = true;
             delayRequests(client.service()

@@ -1,6 +1,7 @@
 package dev.attest.transfer;
 
 import dev.attest.changelog.Changelog;
+import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CheckpointReceiver;
@@ -22,6 +23,7 @@ public final class Transfer implements AutoCloseable {
     }
 
     private final CheckpointClient client;
+    private final Changelog changelog;
     private final Scheduling scheduling;
     private final CheckpointReceiver receiver;
     private final OfferCheck check;
@@ -30,6 +32,7 @@ public final class Transfer implements AutoCloseable {
     private @Nullable CommitRecord logged;
     private long lastProgressMs;
     private long lastRenewalMs;
+    private @Nullable Request<OffsetRange> offsets;
 
     /**
      * @param response the result of {@link CheckpointClient#pinCheckpoint}
@@ -41,6 +44,7 @@ public final class Transfer implements AutoCloseable {
             Changelog changelog,
             Function<byte[], CheckpointReceiver> receiverFactory) {
         this.client = client;
+        this.changelog = changelog;
         scheduling = changelog.scheduling();
         Offer offer = Offer.decode(response);
         receiver = receiverFactory.apply(offer.manifest());
@@ -62,12 +66,26 @@ public final class Transfer implements AutoCloseable {
             lastProgressMs = nowMs;
         }
         advanceSteps();
-        if (step == Step.CHECK_OFFER || step == Step.STREAM) {
-            if (scheduling.hasReached(lastRenewalMs + RENEWAL_INTERVAL_MS)) {
-                lastRenewalMs = nowMs;
+        boolean needsSource = step == Step.CHECK_OFFER || step == Step.STREAM;
+        if (scheduling.hasReached(lastRenewalMs + RENEWAL_INTERVAL_MS)) {
+            lastRenewalMs = nowMs;
+            offsets = changelog.requestOffsets();
+            if (needsSource) {
                 client.renewPin();
             }
+        }
+        if (step != Step.DONE
+                && offsets != null
+                && offsets.poll()
+                && offsets.getResult().start() > receiver.getCommit().offset()) {
+            throw new TransferException("the changelog no longer has the commits after the checkpoint");
+        }
+        if (needsSource) {
             checkTimeout(timeoutMs);
+        }
+        if (step == Step.VERIFY) {
+            receiver.setThrottled(client.service().getThrottle().isOverloaded());
+            scheduling.scheduleStep(CopyThrottle.POLL_INTERVAL_MS);
         }
         return step == Step.DONE;
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** What the transfers of one worker share: the routing of requests, and the limits. Thread-safe. */
 public final class TransferService {
     private static final long REQUEST_TIMEOUT_MS = 3_000;
+    private static final long OVERLOAD_PAUSE_MS = 500;
 
     /** One stream uses the network while the other waits for the disk. More would only delay the first copies. */
     private static final int MAX_STREAM_COUNT = 2;
@@ -23,6 +24,7 @@ public final class TransferService {
     private final Clock clock;
     private final RateLimiter sendLimiter;
     private final RateLimiter receiveLimiter;
+    private final CopyThrottle throttle = new CopyThrottle();
     private final Map<Integer, CheckpointServer> servers = new ConcurrentHashMap<>();
     private final Map<WorkerId, CompletableFuture<byte[]>> lastRequests = new ConcurrentHashMap<>();
     private final List<ChunkStream> streams = new ArrayList<>();
@@ -39,6 +41,10 @@ public final class TransferService {
 
     public boolean isEnabled() {
         return settings.bytesPerSecond() > 0 && !peers.equals(PeerNetwork.DISABLED);
+    }
+
+    public CopyThrottle getThrottle() {
+        return throttle;
     }
 
     public long getMinBytes() {
@@ -76,7 +82,9 @@ public final class TransferService {
 
     /** Returns the delay that sending {@code byteCount} imposes on the target. */
     long reserveSentBytes(int byteCount) {
-        return sendLimiter.reserveBytes(byteCount, clock.getMonotonicMs());
+        return Math.max(
+                sendLimiter.reserveBytes(byteCount, clock.getMonotonicMs()),
+                throttle.isOverloaded() ? OVERLOAD_PAUSE_MS : 0);
     }
 
     /** Returns the delay before a request for {@code byteCount}. */

@@ -55,6 +55,7 @@ final class ControlLoop extends Loop {
     private final RandomGenerator random;
     private final List<TaskLoop> taskLoops;
     private final TaskDispatcher dispatcher;
+    private final OverloadDetector overload = new OverloadDetector();
     private final QueryRouter queries;
     private final LostControlTail lostTail;
     private volatile boolean isLeaving;
@@ -206,6 +207,11 @@ final class ControlLoop extends Loop {
         if (getNowMs() >= nextWatchMs) {
             nextWatchMs = Clock.computeNextTickMs(getNowMs(), ProgressWatch.UPDATE_INTERVAL_MS);
             dispatcher.getSlots().forEach(slot -> slot.watchProgress(getNowMs()));
+            context.transfers()
+                    .getThrottle()
+                    .startPeriod(overload.detectOverload(dispatcher.getSlots().stream()
+                            .map(TaskSlot::getReport)
+                            .toList()));
         }
         if (placement != null && exitAnnouncement == null) {
             lostTail.poll(this);

@@ -10,7 +10,11 @@ import java.util.List;
 public interface CheckpointReceiver extends AutoCloseable {
     CommitPoint getCommit();
 
-    /** Returns the chunks of the files that neither the task nor an interrupted transfer has, in the order of writing. */
+    /**
+     * Returns the chunks of the files that neither the task nor an interrupted transfer has, in the order of writing.
+     *
+     * @throws StoreException if they do not fit on the disk
+     */
     List<FileChunk> listMissingChunks();
 
     TransferProgress getProgress();
@@ -27,6 +31,9 @@ public interface CheckpointReceiver extends AutoCloseable {
      * @param logged the changelog's record at the offset of {@link #getCommit}
      */
     void verifyAndPublish(CommitRecord logged);
+
+    /** While set, the verification sleeps before each read. */
+    void setThrottled(boolean isThrottled);
 
     /** Cancels the job. Complete files stay for the next transfer, until {@link StateDirectory#deleteReceivedFiles}. */
     @Override

@@ -18,7 +18,7 @@ public interface StateDirectory extends AutoCloseable {
      * Prepares to replace the state of a closed task with a peer's checkpoint. The task counts as open until the result is closed.
      *
      * @param onJobDone called on any thread after each job of the receiver
-     * @throws StoreException unless {@code manifest} is a provable, later state of the task that fits on the disk
+     * @throws StoreException unless {@code manifest} is a provable, later state of the task
      */
     CheckpointReceiver receiveCheckpoint(TaskIdentity identity, byte[] manifest, Runnable onJobDone);
 

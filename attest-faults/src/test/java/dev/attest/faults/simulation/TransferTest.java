@@ -9,6 +9,7 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.EvidenceIsTrue;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
+import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.peer.PeerService;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.store.io.Bytes;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,12 +38,18 @@ class TransferTest extends LoadedFleetTestBase {
     private final Set<Long> commitHashes = new HashSet<>();
     private ResponseFilter responseFilter = ResponseFilter.NONE;
     private long sourceBytesPerSecond = UNLIMITED;
+    private long writeBufferBytes = 1 << 20;
     private int taskCount = TASK_COUNT;
     private long receivedBytes;
     private int responseCount;
     private int publishedCount;
     private int failedCount;
     private long lowestReplayedSequence = Long.MAX_VALUE;
+
+    @Override
+    long getWriteBufferBytes() {
+        return writeBufferBytes;
+    }
 
     @Override
     void addObservers() {
@@ -151,6 +159,70 @@ class TransferTest extends LoadedFleetTestBase {
                         .mapToLong(copy -> copy.transfer().totalBytes())
                         .sum())
                 .isBetween(1L, capacityBytes * 8 / 9);
+    }
+
+    @Test
+    void emptyCopyWaitsForDiskSpaceWithoutRebuilding() {
+        taskCount = 1;
+        startSource();
+        getMachine(1).getDisk().device().setCapacityBytes(getSourceBytes() / 4);
+        startTarget(UNLIMITED);
+        runFor(20_000);
+        assertThat(failedCount).isEqualTo(1);
+        assertThat(lowestReplayedSequence).isEqualTo(Long.MAX_VALUE);
+
+        getMachine(1).getDisk().device().setCapacityBytes(1L << 30);
+        runFor(120_000);
+        assertCopiesAreComplete(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void transfersSlowDownWhileEitherSideHasABacklog(int machineIndex) {
+        // At most one of the two begins in the period that is exempt from the pause.
+        assertThat(Math.max(
+                        new TransferTest().replaceLostWorker(machineIndex, 50_000, 17_500),
+                        new TransferTest().replaceLostWorker(machineIndex, 50_000, 18_500)))
+                .isGreaterThan(3 * new TransferTest().replaceLostWorker(machineIndex, 0, 18_500));
+    }
+
+    /** Returns the time from the first offer until the second machine has all copies. The other one gets no files. */
+    private long replaceLostWorker(int backloggedIndex, int backlogCount, long backlogDelayMs) {
+        writeBufferBytes = 2_000;
+        startWorkers(2, 1, taskCount, 0);
+        getMachine(0)
+                .setOnNextStart(process -> process.configureTransfers(
+                        new TransferSettings(UNLIMITED, Long.MAX_VALUE), ResponseFilter.NONE));
+        configureMachine(1, UNLIMITED);
+        getMachine(2).setEnabled(true);
+        runFor(40_000);
+        getMachine(2).setEnabled(false);
+        getMachine(2).crash(false);
+        runFor(backlogDelayMs);
+        getMachine(backloggedIndex).getProcess().getConnection().setMaxLatencyMs(30);
+        int partition = getMachine(backloggedIndex).getProcess().getStatus().report().copies().stream()
+                .filter(copy -> copy.phase() == PhaseName.RUNNING)
+                .findFirst()
+                .orElseThrow()
+                .partition();
+        for (int count = 0; count < backlogCount; count++) {
+            environment.cluster().append(environment.workload().createInput(partition, Workload.START_TIME_MS));
+        }
+        responseCount = 0;
+        runUntil(() -> responseCount > 0);
+        long startMs = scheduler.getMonotonicMs();
+        runUntil(() -> listTargetFiles().stream()
+                        .filter(file -> file.endsWith("MANIFEST"))
+                        .count()
+                == taskCount);
+        return scheduler.getMonotonicMs() - startMs;
+    }
+
+    private void runUntil(BooleanSupplier condition) {
+        for (int elapsedMs = 0; !condition.getAsBoolean(); elapsedMs += 5) {
+            assertThat(elapsedMs).isLessThan(60_000);
+            runFor(5);
+        }
     }
 
     @Test

@@ -33,6 +33,7 @@ final class CheckpointInstaller implements CheckpointReceiver {
     private @Nullable BackgroundJob job;
     private boolean hasWrittenOffer;
     private boolean isClosed;
+    private volatile boolean isThrottled;
 
     /** Changes no file. */
     CheckpointInstaller(
@@ -51,13 +52,7 @@ final class CheckpointInstaller implements CheckpointReceiver {
         checkManifest(manifest, identity, directory.readManifest());
         List<FileReference> missingFiles = directory.selectMissingFiles(manifest.listFiles());
         totalBytes = sumBytes(manifest.listFiles());
-        long missingBytes = sumBytes(missingFiles);
-        long freeBytes = directory.getFreeBytes();
-        if (missingBytes > freeBytes) {
-            throw new StoreException(
-                    "the checkpoint needs " + missingBytes + " bytes, but only " + freeBytes + " are free", null);
-        }
-        receivedBytes.set(totalBytes - missingBytes);
+        receivedBytes.set(totalBytes - sumBytes(missingFiles));
         writer = new ChunkWriter(directory, missingFiles);
     }
 
@@ -89,6 +84,12 @@ final class CheckpointInstaller implements CheckpointReceiver {
 
     @Override
     public List<FileChunk> listMissingChunks() {
+        long missingBytes = totalBytes - receivedBytes.get();
+        long freeBytes = directory.getFreeBytes();
+        if (missingBytes > freeBytes) {
+            throw new StoreException(
+                    "the checkpoint needs " + missingBytes + " bytes, but only " + freeBytes + " are free", null);
+        }
         return writer.listChunks();
     }
 
@@ -134,11 +135,19 @@ final class CheckpointInstaller implements CheckpointReceiver {
         });
     }
 
+    @Override
+    public void setThrottled(boolean isThrottled) {
+        this.isThrottled = isThrottled;
+    }
+
     /** Reads of the result check for cancellation, and count as progress up to the size of the file. */
     private BlockFile openObservedFile(FileReference file, JobContext context) {
         AtomicLong unreadBytes = new AtomicLong(file.getDiskBytes());
         return directory.openFile(file).observeReads(byteCount -> {
             context.checkCancelled();
+            if (isThrottled) {
+                shared.fileSystem().pauseReader();
+            }
             verifiedBytes.addAndGet(Math.max(0, Math.min(byteCount, unreadBytes.getAndAdd(-byteCount))));
         });
     }

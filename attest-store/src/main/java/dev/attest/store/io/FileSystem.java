@@ -52,6 +52,9 @@ public interface FileSystem {
     /** Waits briefly while {@link #runReads} is running, so that a background reader leaves the device to lookups. */
     default void yieldToReads() {}
 
+    /** Waits a few milliseconds, so that a background reader leaves the processor and the device to other work. */
+    default void pauseReader() {}
+
     /** An append-only file, used by one thread at a time. */
     interface WritableFile extends Closeable {
         /** Appends all remaining bytes of {@code source}. */

@@ -39,6 +39,7 @@ public final class LocalFileSystem implements FileSystem {
     /** Leaves a load about 40 MB/s, in 3% of the reads of a disk that allows 3,000 a second. */
     private static final long MAX_YIELD_NANOS = 10_000_000;
 
+    private static final long READER_PAUSE_NANOS = 2_000_000;
     private static final long YIELD_POLL_NANOS = 1_000_000;
 
     private final AtomicInteger runningBatchCount = new AtomicInteger();
@@ -65,6 +66,11 @@ public final class LocalFileSystem implements FileSystem {
                 && System.nanoTime() - startNanos < MAX_YIELD_NANOS) {
             LockSupport.parkNanos(YIELD_POLL_NANOS);
         }
+    }
+
+    @Override
+    public void pauseReader() {
+        LockSupport.parkNanos(READER_PAUSE_NANOS);
     }
 
     /** Afterwards {@code directory} and its content are accessible to their owner only, also if they existed. */
