@@ -74,8 +74,21 @@ final class Cutover {
         }
     }
 
+    /** Refuses a group whose offsets are before the snapshot or past the end of the input. */
+    void checkGroup(String groupId) {
+        long[] offsets = checkGroupOffsets(groupId, input.fetchCommitted(groupId));
+        long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
+        for (int partition = 0; partition < offsets.length; partition++) {
+            if (offsets[partition] > logEnds[partition]) {
+                throw new ConfigurationException("Consumer group " + groupId + " has committed offset "
+                        + offsets[partition] + " of partition " + partition + ", which ends at offset "
+                        + logEnds[partition] + ", so results would be lost");
+            }
+        }
+    }
+
     /** Returns the group's committed offsets, which must not be before the snapshot. */
-    long[] checkGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> committed) {
+    private long[] checkGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> committed) {
         if (committed.isEmpty()) {
             throw input.createMissingGroupError(groupId);
         }

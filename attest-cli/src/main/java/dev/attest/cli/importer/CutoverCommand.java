@@ -110,7 +110,7 @@ public final class CutoverCommand implements Callable<Integer> {
                         KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new)) {
             Cutover cutover = new Cutover(session, changelog, input, positions, output);
             if (groupId != null) {
-                cutover.checkGroupOffsets(groupId, input.fetchCommitted(groupId));
+                cutover.checkGroup(groupId);
             }
             cutover.startTasks();
             cutover.takeOver(

@@ -20,8 +20,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +150,17 @@ class CutoverIT {
                     Map.of())) {
                 waitForLog(restored, "HANDOVER");
                 backup.importInto(cluster, "restored", job.getInputTopic());
+                commitOffsetsPastTheEnd("mirrored", job.getInputTopic());
+                assertThat(CommandResult.runCommand(
+                                        "",
+                                        createCutoverCommand(
+                                                "restored",
+                                                job,
+                                                backup,
+                                                "--start-from-group=mirrored",
+                                                "--old-system-stopped"))
+                                .requireExitCode(2))
+                        .contains("which ends at offset");
                 CommandResult.runCommand(
                                 "",
                                 createCutoverCommand(
@@ -152,6 +169,18 @@ class CutoverIT {
                 job.resendAndCheck();
             }
         }
+    }
+
+    /** Such offsets result from copying a group to another cluster without translating them. */
+    private static void commitOffsetsPastTheEnd(String groupId, String topic) {
+        Map<TopicPartition, OffsetSpec> lookups = IntStream.range(0, PARTITION_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(index -> new TopicPartition(topic, index), index -> OffsetSpec.latest()));
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        ClusterAdmin.getResult(cluster.getAdmin().listOffsets(lookups).all())
+                .forEach((partition, end) -> offsets.put(partition, new OffsetAndMetadata(end.offset() + 500)));
+        ClusterAdmin.getResult(
+                cluster.getAdmin().alterConsumerGroupOffsets(groupId, offsets).all());
     }
 
     private static void waitForLog(ChildProcess process, String text) {
