@@ -164,6 +164,17 @@ class UnreplicatedCoordinatorIT {
         long startMs = System.currentTimeMillis();
         long timeMs = fixture.waitFor(probes.get(2).get());
         assertThat(timeMs).isBetween(startMs, System.currentTimeMillis());
+
+        for (int round = 0; round < 5; round++) {
+            startMs = System.currentTimeMillis();
+            timeMs = fixture.waitFor(
+                    fixture.waitFor(log.createClockProbes()).get(2).get());
+            assertThat(timeMs).isBetween(startMs, System.currentTimeMillis());
+        }
+        assertThat(getResult(admin.listTransactions().all()))
+                .as("transactional IDs that the brokers keep for the readings")
+                .filteredOn(listing -> listing.transactionalId().contains("-clock-"))
+                .hasSize(1);
     }
 
     private static void assertNoSuccess(List<CompletableFuture<?>> futures) {

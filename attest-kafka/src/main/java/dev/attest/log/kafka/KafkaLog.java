@@ -62,6 +62,7 @@ public final class KafkaLog implements Log {
     private final ClientSettings settings;
     private final RequestLoop requests;
     private final CoordinatorPool coordinators;
+    private final CoordinatorClocks clocks;
     private final FenceWarmUp fenceWarmUp;
     private final ClusterInspector inspector;
     private final PartitionCountCheck partitionCounts;
@@ -91,6 +92,8 @@ public final class KafkaLog implements Log {
         }
         Futures.createThread("request", requests).start();
         coordinators = new CoordinatorPool(requests, settings.getTransactionTimeoutMs());
+        clocks = new CoordinatorClocks(
+                requests, BACKGROUND_CONNECTION, () -> topics.getTransactionalId(UUID.randomUUID()) + "-clock-");
         fenceWarmUp = new FenceWarmUp(coordinators);
         inspector = new ClusterInspector(requests);
         partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION);
@@ -282,10 +285,7 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<Map<Integer, Supplier<CompletableFuture<Long>>>> createClockProbes() {
-        return Futures.translateFailure(
-                "find the transaction coordinators",
-                () -> new CoordinatorClocks(requests, BACKGROUND_CONNECTION)
-                        .createProbes(topics.getTransactionalId(UUID.randomUUID()) + "-clock-"));
+        return Futures.translateFailure("find the transaction coordinators", clocks::createProbes);
     }
 
     @Override

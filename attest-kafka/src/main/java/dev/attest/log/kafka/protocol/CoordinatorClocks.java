@@ -28,18 +28,27 @@ public final class CoordinatorClocks {
     /** Enough IDs to reach nearly each of the 50 partitions that {@code __transaction_state} has by default. */
     private static final int ID_COUNT = 100;
 
+    /** A broker keeps each ID for a week, so they are reused. A reading takes 2 of an ID's 32,767 epochs. */
+    private static final int READINGS_PER_ID = 5_000;
+
     private static final int TIMEOUT_MS = 5_000;
 
     private final RequestLoop loop;
     private final RequestLoop.Policy policy;
+    private final Supplier<String> prefixSource;
+    private String currentPrefix = "";
+    private long readingCount;
 
-    public CoordinatorClocks(RequestLoop loop, int connectionIndex) {
+    /** {@code prefixSource} returns a prefix with which no transactional ID starts yet. */
+    public CoordinatorClocks(RequestLoop loop, int connectionIndex, Supplier<String> prefixSource) {
+        this.prefixSource = prefixSource;
         this.loop = loop;
         policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ true);
     }
 
-    /** Gives, by broker ID, a call that reads its clock once. No transactional ID starts with {@code idPrefix} yet. */
-    public CompletableFuture<Map<Integer, Supplier<CompletableFuture<Long>>>> createProbes(String idPrefix) {
+    /** Gives, by broker ID, a call that reads its clock once. */
+    public CompletableFuture<Map<Integer, Supplier<CompletableFuture<Long>>>> createProbes() {
+        String idPrefix = selectPrefix();
         var request = new FindCoordinatorRequestData()
                 .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
                 .setCoordinatorKeys(IntStream.range(0, ID_COUNT)
@@ -58,6 +67,13 @@ public final class CoordinatorClocks {
                     }
                     return probes;
                 });
+    }
+
+    private synchronized String selectPrefix() {
+        if (readingCount++ % READINGS_PER_ID == 0) {
+            currentPrefix = prefixSource.get();
+        }
+        return currentPrefix;
     }
 
     private CompletableFuture<Long> readTimeMs(Node broker, String transactionalId) {
