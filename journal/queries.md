@@ -42,7 +42,7 @@ The p99 wait of results was 151 to 206 ms with queries, and 140 to 221 ms withou
 
 ## A quiet machine
 
-[The manual](../docs/queries.md#latency) has the figures. **The p99 of 14 to 16 ms misses the target of 10 ms.** It was still falling after 3,600 queries, from 17 to 20 ms in the period before; a longer quiet run was not made. At a load of about 75, the p99 was 33 to 196 ms in the seven periods after the first, and the results' p50 was higher with queries in six of them.
+[The manual](../docs/queries.md#latency) has the figures. **The p99 of 12 to 17 ms misses the target of 10 ms.** Three runs with half as many queries ended at 14 to 16 ms, so the longer warm-up did not help. The tail was not traced. At a load of about 75, the p99 was 33 to 196 ms in the seven periods after the first, and the results' p50 was higher with queries in six of them.
 
 With [confirmed leaders](deposed-leaders.md), a query sends eight requests to brokers, and each of its two lookups took three round trips. The followers are now asked in parallel with the offset, which leaves two. Confirmations also had a request each, one at a time per connection, so a worker's first query sent thousands for 2,048 tasks. Those within 128 partitions now share one. Neither change was timed against the old code.
 
