@@ -2,7 +2,9 @@ package dev.attest.store.set;
 
 import dev.attest.store.table.MemoryAccount;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Divides one set's share of the filter memory among its runs. A false positive costs one read in any run, but a word per
@@ -23,6 +25,7 @@ final class FilterAllocation {
     private final MemoryAccount memory;
     private long maxFilterBytes;
     private List<Run> runs = List.of();
+    private final IdentityHashMap<Run, Integer> runIndexes = new IdentityHashMap<>();
     private double[] wordCounts = {};
     private long demandBytes;
     /** The part of the demand that {@code maxFilterBytes} allows. */
@@ -41,7 +44,9 @@ final class FilterAllocation {
         runs = newRuns;
         long newDemandBytes = 0;
         usableBytes = 0;
+        runIndexes.clear();
         for (Run run : runs) {
+            runIndexes.put(run, runIndexes.size());
             newDemandBytes += BloomFilter.WORDS_PER_LINE * getBytesPerWord(run);
             usableBytes += getMaxWordCount(run) * getBytesPerWord(run);
         }
@@ -62,7 +67,9 @@ final class FilterAllocation {
 
     /** Returns the number of words per line that the filter of {@code run} may have in memory. */
     double getWordCount(Run run) {
-        return allocatedBytes == usableBytes ? getMaxWordCount(run) : wordCounts[runs.indexOf(run)];
+        return allocatedBytes == usableBytes
+                ? getMaxWordCount(run)
+                : wordCounts[Objects.requireNonNull(runIndexes.get(run))];
     }
 
     private void allocateWords(double limitBytes) {

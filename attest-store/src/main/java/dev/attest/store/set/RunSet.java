@@ -239,12 +239,16 @@ final class RunSet {
 
     /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
     void findStamps(PairBatch pairs, int from, int to, FileSystem fileSystem) {
+        boolean isAllocationUpdated = false;
         for (Run run : runs) {
             // Reading a small filter whole costs less than reading one block of it for each pair.
             if (run.getFilter() == null
                     && !isCovered(run)
                     && run.getLayout().getFilterBlockCount() <= SEQUENTIAL_BLOCKS_PER_RANDOM_READ * (to - from)) {
-                filters.update();
+                if (!isAllocationUpdated) {
+                    filters.update();
+                    isAllocationUpdated = true;
+                }
                 run.loadFilter(filters.getWordCount(run), () -> {});
             }
         }
