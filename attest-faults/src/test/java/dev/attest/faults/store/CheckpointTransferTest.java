@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
 import dev.attest.store.FileChunk;
 import dev.attest.store.FormatVersion;
@@ -65,6 +66,17 @@ class CheckpointTransferTest {
         pin.close();
         source.drainBackgroundWork();
         assertThat(pinnedFiles).anyMatch(file -> !populated.disk().listFiles().contains(file));
+    }
+
+    @Test
+    void closedStoreOfARecoveringTaskDoesNotDeferTheVerification() {
+        pinCheckpoint();
+        try (StoreProcess target = new StoreProcess(targetDisk, 3)) {
+            target.store.setRole(CopyRole.RECOVERING);
+            target.store.runMaintenance(0);
+            transferCheckpoint(target);
+        }
+        assertTargetHasTheCheckpoint();
     }
 
     @Test

@@ -100,6 +100,8 @@ final class CheckpointInstaller implements CheckpointReceiver {
 
     @Override
     public boolean pollIdle() {
+        // Otherwise only an open store ends the deferral, and this worker may have none.
+        shared.jobs().setRecovering(shared.recoveringCount().get() > 0);
         if (job != null && job.isDone()) {
             job.takeFiles();
             job = null;
