@@ -54,6 +54,11 @@ class IsolationTest {
     @ParameterizedTest
     @MethodSource(SEEDS)
     void workersThatReconnectAtDifferentTimesMoveNothing(int seed) {
+        assertOutagesMoveNothing(seed, /* isEvenlySpaced= */ true);
+        assertOutagesMoveNothing(seed, /* isEvenlySpaced= */ false);
+    }
+
+    private void assertOutagesMoveNothing(int seed, boolean isEvenlySpaced) {
         ModelApplication application = startApplication(seed, 2 + seed % 3);
         for (long outageMs : List.of(500L, 5_000L)) {
             application
@@ -62,9 +67,12 @@ class IsolationTest {
             application.scheduler.runFor(outageMs);
             ModelWorker last = application.listSuccession().get(1);
             for (ModelWorker worker : application.listLiveWorkers()) {
-                long delayMs = worker == last ? outageMs / 2 : 0;
+                long delayMs = worker == last && !isEvenlySpaced ? outageMs / 2 : 0;
                 application.scheduler.schedule(
                         delayMs, () -> worker.log.getConnection().setBlocked(false, false));
+                if (isEvenlySpaced) {
+                    application.scheduler.runFor(outageMs / 10);
+                }
             }
             application.scheduler.runFor(10_000);
         }
