@@ -151,7 +151,7 @@ class ConsumerComparisonIT {
     }
 
     @Test
-    void missingLeaderEpochIsALossUnlessCompactionExplainsIt() {
+    void missingLeaderEpochIsALossEvenIfCompactionCouldExplainIt() {
         TopicPartition plain = createTopic("lost-epoch", 1, Map.of()).get(0);
         TopicPartition compacted = createTopic(
                         "compacted-epoch",
@@ -169,13 +169,12 @@ class ConsumerComparisonIT {
             }
             fixture.waitUntil(() -> !fixture.readThroughBarrier(log, compacted).contains("b"));
             LogReader reader = log.openReader(LogReader.Purpose.INPUT);
-            CursorProbe valid = new CursorProbe(reader, compacted, position);
-            CursorProbe lost = new CursorProbe(reader, plain, position);
-
-            fixture.waitUntil(() -> valid.drain().offset() > 2);
-            assertThatThrownBy(() -> fixture.waitUntil(() -> lost.drain().offset() > 1))
-                    .isInstanceOf(PositionLostException.class)
-                    .hasMessageContaining("lacks leader epoch 1");
+            for (TopicPartition partition : List.of(plain, compacted)) {
+                CursorProbe lost = new CursorProbe(reader, partition, position);
+                assertThatThrownBy(() -> fixture.waitUntil(() -> lost.drain().offset() > 1))
+                        .isInstanceOf(PositionLostException.class)
+                        .hasMessageContaining("lacks leader epoch 1");
+            }
         }
     }
 

@@ -139,7 +139,9 @@ class LogDamageIT {
             long resultsEnd = getOffset(job.getOutputTopic(), OffsetSpec.latest());
             deleteRecords(job.getInputTopic(), end - 10);
             waitForHalt(job, worker.start(), job.getInputTopic());
-            assertThat(getOffset(job.getOutputTopic(), OffsetSpec.latest())).isEqualTo(resultsEnd);
+            // The end offset can grow by the abort marker of an empty transaction, which begins during the claim.
+            assertThat(readInputOffsets(cluster, job.getOutputTopic(), resultsEnd, "read_uncommitted"))
+                    .isEmpty();
             assertThat(job.runCommand("verify", getDiskOption(job)).requireExitCode(1))
                     .contains("a halt is published");
             assertThat(job.runCommand("recover", "move-input").requireExitCode(0))
@@ -318,9 +320,14 @@ class LogDamageIT {
 
     /** Returns the input offsets that the committed results of partition 0 name, from {@code startOffset} to the end. */
     static List<Long> readInputOffsets(LocalCluster cluster, String outputTopic, long startOffset) {
+        return readInputOffsets(cluster, outputTopic, startOffset, "read_committed");
+    }
+
+    private static List<Long> readInputOffsets(
+            LocalCluster cluster, String outputTopic, long startOffset, String isolationLevel) {
         TopicPartition partition = new TopicPartition(outputTopic, 0);
         Map<String, Object> settings =
-                Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", "read_committed");
+                Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", isolationLevel);
         List<Long> offsets = new ArrayList<>();
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.assign(List.of(partition));
