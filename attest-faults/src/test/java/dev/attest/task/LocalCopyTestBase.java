@@ -163,7 +163,7 @@ abstract class LocalCopyTestBase {
         }
 
         @Override
-        public boolean admitStandby(TaskStore store) {
+        public boolean pollWarmUp(TaskStore store) {
             throw new UnsupportedOperationException();
         }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ public record Heartbeat(
 
     /** For each copy that receives files: its partition and the components of its {@link TransferProgress}. */
     private static final Tag TRANSFERS = Tag.createOptional(5);
+
+    /** The partitions of the copies with {@link CopyReport#isWarmUpPending}. */
+    private static final Tag PENDING_WARM_UPS = Tag.createOptional(6);
 
     /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
     private static final int MAX_REASONS_LENGTH = 250_000;
@@ -89,6 +93,7 @@ public record Heartbeat(
                 if (before.partition() != after.partition()
                         || before.phase() != after.phase()
                         || before.isPartitioningUnchecked() != after.isPartitioningUnchecked()
+                        || before.isWarmUpPending() != after.isWarmUpPending()
                         || before.isBlocked() != after.isBlocked()
                         || findStallCause(before) != findStallCause(after)
                         || !Objects.equals(before.verdict(), after.verdict())) {
@@ -114,29 +119,23 @@ public record Heartbeat(
                 .writeLong(uptimeMs)
                 .writeEnum(state)
                 .writeLong(stalledMs)
-                .writeList(Stream.ofNullable(details).toList(), value -> writeDetails(writer, value))
+                .writeList(Stream.ofNullable(details).toList(), value -> writeDetails(writer, value, level))
                 .toByteArray();
     }
 
-    private static void writeDetails(WireWriter writer, Details details) {
+    private static void writeDetails(WireWriter writer, Details details, FeatureLevel level) {
         List<CopyReport> stalled =
                 details.copies().stream().filter(copy -> copy.stall() != null).toList();
         int maxLength = MAX_REASONS_LENGTH / Math.max(1, details.copies().size() + stalled.size());
         writer.writeString(details.workerName())
                 .writeString(details.zone())
                 .writeLong(details.threadCount())
-                .writeList(details.copies(), copy -> writeCopy(writer, copy, maxLength));
+                .writeList(details.copies(), copy -> writeCopy(writer, copy, maxLength, level));
         if (!stalled.isEmpty()) {
             writer.writeTagged(STALLS, field -> field.writeList(stalled, copy -> writeStall(field, copy, maxLength)));
         }
-        List<CopyReport> unchecked = details.copies().stream()
-                .filter(CopyReport::isPartitioningUnchecked)
-                .toList();
-        if (!unchecked.isEmpty()) {
-            writer.writeTagged(
-                    UNCHECKED_PARTITIONING,
-                    field -> field.writeList(unchecked, copy -> field.writeLong(copy.partition())));
-        }
+        writePartitions(writer, UNCHECKED_PARTITIONING, details, CopyReport::isPartitioningUnchecked);
+        writePartitions(writer, PENDING_WARM_UPS, details, CopyReport::isWarmUpPending);
         List<CopyReport> receiving = details.copies().stream()
                 .filter(copy -> copy.transfer() != null)
                 .toList();
@@ -152,6 +151,13 @@ public record Heartbeat(
                     REACHABILITY,
                     field -> field.writeList(reachability.reachable(), id -> field.writeLong(id))
                             .writeList(reachability.unreachable(), id -> field.writeLong(id)));
+        }
+    }
+
+    private static void writePartitions(WireWriter writer, Tag tag, Details details, Predicate<CopyReport> condition) {
+        List<CopyReport> copies = details.copies().stream().filter(condition).toList();
+        if (!copies.isEmpty()) {
+            writer.writeTagged(tag, field -> field.writeList(copies, copy -> field.writeLong(copy.partition())));
         }
     }
 
@@ -176,9 +182,11 @@ public record Heartbeat(
         return text.substring(0, Math.min(text.length(), maxLength));
     }
 
-    private static void writeCopy(WireWriter writer, CopyReport copy, int maxReasonLength) {
+    private static void writeCopy(WireWriter writer, CopyReport copy, int maxReasonLength, FeatureLevel level) {
+        // Version 1 lacks PENDING_WARM_UPS, so only the phase can defer a handover.
+        boolean isShownAsRestoring = copy.isWarmUpPending() && level == FeatureLevel.LEVEL_1;
         writer.writeLong(copy.partition())
-                .writeEnum(copy.phase())
+                .writeEnum(isShownAsRestoring ? PhaseName.RESTORING : copy.phase())
                 .writeLong(copy.changelogOffset())
                 .writeLong(copy.changelogLag())
                 .writeLong(copy.inputLag())
@@ -205,7 +213,7 @@ public record Heartbeat(
         State state = reader.readEnum(State.class);
         long stalledMs = reader.readLong();
         List<Details> details = reader.readList(() -> readDetails(reader));
-        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS);
+        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS, PENDING_WARM_UPS);
         return new Heartbeat(
                 worker, uptimeMs, state, stalledMs, details.isEmpty() ? null : addTaggedFields(reader, details.get(0)));
     }
@@ -214,11 +222,11 @@ public record Heartbeat(
         Map<Integer, Stall> stalls = readByPartition(reader, STALLS, Heartbeat::readStall);
         Map<Integer, TransferProgress> transfers = readByPartition(
                 reader, TRANSFERS, field -> new TransferProgress(field.readLong(), field.readLong(), field.readLong()));
-        Set<Integer> unchecked =
-                Set.copyOf(reader.readTagged(UNCHECKED_PARTITIONING, field -> field.readList(field::readCount))
-                        .orElse(List.of()));
+        Set<Integer> unchecked = readPartitions(reader, UNCHECKED_PARTITIONING);
+        Set<Integer> warmingUp = readPartitions(reader, PENDING_WARM_UPS);
         List<CopyReport> copies = details.copies().stream()
                 .map(copy -> copy.withStall(stalls.get(copy.partition()))
+                        .withWarmUpPending(warmingUp.contains(copy.partition()))
                         .withTransfer(transfers.get(copy.partition()))
                         .withPartitioningUnchecked(unchecked.contains(copy.partition())))
                 .toList();
@@ -233,6 +241,11 @@ public record Heartbeat(
                 copies,
                 reachability,
                 reader.readTagged(INTERVAL, WireReader::readCount).orElse(0));
+    }
+
+    private static Set<Integer> readPartitions(WireReader reader, Tag tag) {
+        return Set.copyOf(reader.readTagged(tag, field -> field.readList(field::readCount))
+                .orElse(List.of()));
     }
 
     private static <T> Map<Integer, T> readByPartition(

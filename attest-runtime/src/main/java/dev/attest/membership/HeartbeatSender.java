@@ -148,6 +148,6 @@ public final class HeartbeatSender {
     }
 
     private static boolean isRestoring(CopyReport copy) {
-        return copy.phase() == PhaseName.ACQUIRING || copy.phase() == PhaseName.RESTORING;
+        return copy.phase() == PhaseName.ACQUIRING || copy.isRestoringOrWarmingUp();
     }
 }

@@ -135,7 +135,7 @@ public final class Member {
             scoreCopy(copy, nowMs);
             inputLag += copy.phase() == PhaseName.RUNNING ? copy.inputLag() : 0;
             isRebuilding |= copy.phase() == PhaseName.RESTORING && copy.isRebuilding() && copy.changelogLag() != 0;
-            if (previous != null && previous.phase() == PhaseName.RESTORING && copy.hasAdvancedSince(previous)) {
+            if (previous != null && previous.isRestoringOrWarmingUp() && copy.hasAdvancedSince(previous)) {
                 restoreProgressMs = nowMs;
             }
         }

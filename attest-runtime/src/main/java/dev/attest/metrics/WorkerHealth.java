@@ -26,7 +26,7 @@ public final class WorkerHealth {
 
     /**
      * Returns why a rolling restart should not go on to the next worker: this one is not a member, does not commit, or
-     * has a copy that is stalled, is halted or still reads its changelog.
+     * has a copy that is stalled, is halted, still reads its changelog or awaits the warm-up.
      */
     public Optional<String> findReadinessProblem(WorkerStatus status) {
         if (status.fault() != null) {
@@ -52,13 +52,15 @@ public final class WorkerHealth {
                 .or(() -> status.report().copies().stream()
                         .filter(WorkerHealth::isUnready)
                         .findFirst()
-                        .map(copy -> "task " + copy.partition() + " is " + copy.phase()));
+                        .map(copy -> "task " + copy.partition() + " is "
+                                + (copy.isWarmUpPending() ? "waiting for the warm-up" : copy.phase())));
     }
 
     private static boolean isUnready(CopyReport copy) {
         return switch (copy.phase()) {
             case RESTORING, ACQUIRING, HALTED -> true;
-            case STANDBY, RUNNING, SUSPENDED, CLOSED -> false;
+            case STANDBY -> copy.isWarmUpPending();
+            case RUNNING, SUSPENDED, CLOSED -> false;
         };
     }
 }

@@ -121,6 +121,7 @@ final class MoveReconciler {
                 && !receiver.isBlocked(assignment.task)
                 && !receiver.missesBroker()
                 && !receiver.isReceivingFiles()
+                && !receiver.isWarmUpPending(assignment.task)
                 && receiver.reports(assignment.task, CopyReport::isCaughtUpStandby);
     }
 

@@ -122,7 +122,10 @@ final class OwnerSelector {
         if (best == null) {
             return false;
         }
-        if (best.isCaughtUp(task)
+        // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
+        boolean awaitsWarmUp =
+                owner.status() == Status.LEAVING && best.isWarmUpPending(task) && !best.isReceivingFiles();
+        if ((best.isCaughtUp(task) && !awaitsWarmUp)
                 || owner.hasPhase(task, PhaseName.HALTED)
                 || (!owner.hasCopy(task) && best.getOffset(task) >= owner.getOffset(task))) {
             setOwner(assignment, best);
@@ -177,6 +180,7 @@ final class OwnerSelector {
                 .min(Comparator.<WorkerView>comparingInt(worker -> rankCopy(assignment, worker, restarted))
                         .thenComparing(WorkerView::missesBroker)
                         .thenComparingLong(worker -> worker.isCaughtUp(task) ? 0 : -worker.getOffset(task))
+                        .thenComparing(worker -> worker.isWarmUpPending(task))
                         .thenComparing(worker -> assignment.target.indexOf(worker) != 0)
                         .thenComparingDouble(worker -> getUtilization(worker, task)))
                 .orElse(null);

@@ -11,7 +11,6 @@ import dev.attest.membership.MembershipContext;
 import dev.attest.runtime.Actor;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
-import dev.attest.task.PhaseName;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -146,7 +145,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
         return Stream.ofNullable(observer)
                 .flatMap(current -> current.membership.listLiveMembers().stream())
                 .filter(member -> member.getCopies().values().stream()
-                        .anyMatch(copy -> copy.phase() == PhaseName.RESTORING
+                        .anyMatch(copy -> copy.isRestoringOrWarmingUp()
                                 && context.control().getTask(copy.partition()).isOwner(context.worker())))
                 .mapToLong(Member::getRestoreProgressMs)
                 .max()

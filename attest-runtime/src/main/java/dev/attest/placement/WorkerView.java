@@ -65,6 +65,10 @@ record WorkerView(
         return copies.values().stream().anyMatch(copy -> copy.transfer() != null);
     }
 
+    boolean isWarmUpPending(TaskView task) {
+        return reports(task, CopyReport::isWarmUpPending);
+    }
+
     boolean isBlocked(TaskView task) {
         return !blockedPartitions.isEmpty() && blockedPartitions.contains(task.partition());
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param stall why the task does not advance on this worker, which owns it; null if it advances or has no input
  * @param isPartitioningUnchecked whether the task is running and would not detect a misrouted record
  * @param transfer the progress of receiving another worker's files, or null
+ * @param isWarmUpPending whether this standby's thread has yet to finish its {@link WarmUp}. It can take over regardless
  */
 public record CopyReport(
         int partition,
@@ -29,7 +30,8 @@ public record CopyReport(
         long diskBytes,
         @Nullable Stall stall,
         boolean isPartitioningUnchecked,
-        @Nullable TransferProgress transfer) {
+        @Nullable TransferProgress transfer,
+        boolean isWarmUpPending) {
     /** The changelog lag that a copy replays without a noticeable stall: 10 s of commits and their markers. */
     public static final long MAX_CAUGHT_UP_LAG = 200;
 
@@ -55,7 +57,8 @@ public record CopyReport(
                 diskBytes,
                 null,
                 false,
-                null);
+                null,
+                false);
     }
 
     public CopyReport withStall(@Nullable Stall newStall) {
@@ -71,7 +74,8 @@ public record CopyReport(
                 diskBytes,
                 newStall,
                 isPartitioningUnchecked,
-                transfer);
+                transfer,
+                isWarmUpPending);
     }
 
     public CopyReport withInputLag(long newLag) {
@@ -87,7 +91,8 @@ public record CopyReport(
                 diskBytes,
                 stall,
                 isPartitioningUnchecked,
-                transfer);
+                transfer,
+                isWarmUpPending);
     }
 
     public CopyReport withPartitioningUnchecked(boolean isUnchecked) {
@@ -103,7 +108,8 @@ public record CopyReport(
                 diskBytes,
                 stall,
                 isUnchecked,
-                transfer);
+                transfer,
+                isWarmUpPending);
     }
 
     public CopyReport withTransfer(@Nullable TransferProgress progress) {
@@ -119,7 +125,29 @@ public record CopyReport(
                 diskBytes,
                 stall,
                 isPartitioningUnchecked,
-                progress);
+                progress,
+                isWarmUpPending);
+    }
+
+    public CopyReport withWarmUpPending(boolean isPending) {
+        return new CopyReport(
+                partition,
+                phase,
+                changelogOffset,
+                changelogLag,
+                inputLag,
+                verdict,
+                isBlocked,
+                processedCount,
+                diskBytes,
+                stall,
+                isPartitioningUnchecked,
+                transfer,
+                isPending);
+    }
+
+    public boolean isRestoringOrWarmingUp() {
+        return phase == PhaseName.RESTORING || isWarmUpPending;
     }
 
     public boolean isCaughtUpStandby() {

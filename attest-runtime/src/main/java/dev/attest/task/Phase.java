@@ -39,7 +39,7 @@ sealed interface Phase {
         }
     }
 
-    record Standby(Follower follower) implements Following {
+    record Standby(Follower follower, boolean isWarmUpPending) implements Following {
         @Override
         public PhaseName getName() {
             return PhaseName.STANDBY;

@@ -67,7 +67,7 @@ public final class Task {
     private long nextClaimMs = Long.MIN_VALUE;
     private long claimedPlacementOffset = -1;
 
-    /** {@code onTransition} is called after the report shows a new phase. */
+    /** {@code onTransition} is called after the report shows a new phase or the end of the warm-up. */
     public Task(int partition, TaskContext context, Runnable onTransition) {
         this.partition = partition;
         this.context = context;
@@ -130,9 +130,10 @@ public final class Task {
         if (phase instanceof Restoring restoring) {
             return restoring.follower().getLag() != 0;
         }
-        return phase instanceof Running
-                ? roles.isOwner()
-                : phase instanceof Closed || phase instanceof Standby || phase instanceof Acquiring;
+        if (phase instanceof Standby standby) {
+            return !standby.isWarmUpPending();
+        }
+        return phase instanceof Running ? roles.isOwner() : phase instanceof Closed || phase instanceof Acquiring;
     }
 
     /** Returns whether the task has released its claim and closed its files. */
@@ -286,16 +287,23 @@ public final class Task {
                                 partition, context.program().getTopics().inputs(), host));
             }
         }
-        if (following instanceof Standby) {
+        if (following instanceof Standby standby) {
             takeover.prepareIfDue(control, changelogPartition, context.log(), host.getNowMs());
-            return follower.getPosition() < 0 ? new Restoring(follower) : phase;
+            if (follower.getPosition() < 0) {
+                return new Restoring(follower);
+            }
+            return standby.isWarmUpPending() && follower.isCaughtUp() ? createStandby(follower, host) : phase;
         }
-        if (isOwner || !follower.isCaughtUp() || !host.admitStandby(copy.open())) {
+        if (isOwner || !follower.isCaughtUp()) {
             return phase;
         }
         copy.finishRebuild();
         peerSource.finishRestore();
-        return new Standby(follower);
+        return createStandby(follower, host);
+    }
+
+    private Standby createStandby(Follower follower, TaskHost host) {
+        return new Standby(follower, !host.pollWarmUp(copy.open()));
     }
 
     private Phase advanceAcquiring(Verifier verifier, InputPrefetch input, TaskHost host) {

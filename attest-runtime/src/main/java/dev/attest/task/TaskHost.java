@@ -10,8 +10,8 @@ import java.util.UUID;
 public interface TaskHost extends RestoreHost {
     CommitCycle getCommitCycle();
 
-    /** Returns whether a copy that has caught up with its changelog may report that it is a standby. */
-    boolean admitStandby(TaskStore store);
+    /** Offers the {@code store} of a caught-up standby for dry runs, and returns whether its {@link WarmUp} is over. */
+    boolean pollWarmUp(TaskStore store);
 
     LogReader getInputReader();
 

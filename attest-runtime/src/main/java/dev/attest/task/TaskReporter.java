@@ -78,7 +78,8 @@ public final class TaskReporter {
     void update(Phase phase, TaskHost host) {
         long nowMs = host.getNowMs();
         PhaseName previous = report.phase();
-        if (phase.getName() == previous && nowMs < nextReportMs) {
+        boolean hasChanged = phase.getName() != previous || isWarmUpPending(phase) != report.isWarmUpPending();
+        if (!hasChanged && nowMs < nextReportMs) {
             return;
         }
         nextReportMs = nowMs + REPORT_INTERVAL_MS;
@@ -91,8 +92,14 @@ public final class TaskReporter {
         if (phase.getName() != previous) {
             LOGGER.debug("Task {}: {} -> {}", partition, previous, phase.getName());
             listener.onTransition(partition, previous, phase.getName());
+        }
+        if (hasChanged) {
             onTransition.run();
         }
+    }
+
+    private static boolean isWarmUpPending(Phase phase) {
+        return phase instanceof Phase.Standby standby && standby.isWarmUpPending();
     }
 
     private @Nullable InputProgress findCommittedProgress(Phase phase) {
@@ -145,6 +152,7 @@ public final class TaskReporter {
                         isBlocked,
                         processedCount,
                         copy.getDiskBytes())
+                .withWarmUpPending(isWarmUpPending(phase))
                 .withTransfer(copy.getTransferProgress())
                 .withPartitioningUnchecked(phase instanceof Phase.Running running
                         && !running.task().getExecution().checksPartitioning());

@@ -8,6 +8,7 @@ import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets the processing path compiled before a thread that owns no task reports its first standby, so that a task that is
- * handed to it does not wait for the interpreter or share its core with the compiler (journal/handover.md). One copy
+ * Gets the processing path compiled before a thread that owns no task gets a planned handover, so that the task
+ * does not wait for the interpreter or share its core with the compiler (journal/handover.md). One copy
  * after another repeats {@linkplain DryRun dry runs} for a short time: of the application on the input after its last
  * commit if the application allows that, and else of built-in code on generated records.
  */
@@ -38,6 +39,9 @@ public final class WarmUp {
     /** How long a copy may stay behind its changelog for its runs. */
     private static final long COPY_TIMEOUT_MS = 250;
 
+    /** How long copies that read their changelog defer the runs. A long rebuild must not delay other handovers. */
+    private static final long MAX_DEFERRAL_MS = 5_000;
+
     /** A mean rate above this shows that the code was compiled before. */
     private static final int COMPILED_RECORDS_PER_MS = 500;
 
@@ -46,12 +50,15 @@ public final class WarmUp {
 
     private final TaskContext context;
     private final Function<ExecutionContext, Execution> program;
+    private final BitSet restoringPartitions = new BitSet();
+    private final BitSet receivingPartitions = new BitSet();
     private @Nullable Consumer<PackedRecords> encoder;
     private @Nullable Selection selection;
     private @Nullable DryRun run;
     private int remainingRunCount;
     private int idleCopyCount;
     private long deadlineMs = Long.MAX_VALUE;
+    private long deferralEndMs = Long.MAX_VALUE;
     private long recordCount;
     private long processingMs;
 
@@ -70,7 +77,14 @@ public final class WarmUp {
 
     /** Offers a caught-up copy for dry runs, and returns whether it need not wait longer. */
     public boolean offerCopy(int partition, TaskStore store, TaskHost host) {
-        if (remainingRunCount == 0 || store.getLastCommit() == null || !store.prepareWriteBuffer()) {
+        if (remainingRunCount == 0 || store.getLastCommit() == null) {
+            return true;
+        }
+        if (selection == null && pollDeferral(host)) {
+            deadlineMs = Long.MAX_VALUE;
+            return false;
+        }
+        if (!store.prepareWriteBuffer()) {
             return true;
         }
         if (selection == null) {
@@ -83,6 +97,16 @@ public final class WarmUp {
         return false;
     }
 
+    /** Returns whether restoring copies need the core. Transfers have no limit: they exclude optional handovers anyway. */
+    private boolean pollDeferral(TaskHost host) {
+        if (!receivingPartitions.isEmpty()) {
+            deferralEndMs = Long.MAX_VALUE;
+            return true;
+        }
+        deferralEndMs = Math.min(deferralEndMs, host.getNowMs() + MAX_DEFERRAL_MS);
+        return !restoringPartitions.isEmpty() && !host.hasReached(deferralEndMs);
+    }
+
     /**
      * Precedes each step of {@code task}. Returns true if it has advanced dry runs on the task's store: the task must
      * then skip the step, because the store must not change meanwhile.
@@ -91,6 +115,10 @@ public final class WarmUp {
         if (remainingRunCount == 0) {
             return false;
         }
+        CopyReport report = task.getReporter().getReport();
+        boolean isRestoring = !isLeavingHost && report.phase() == PhaseName.RESTORING;
+        restoringPartitions.set(task.getPartition(), isRestoring);
+        receivingPartitions.set(task.getPartition(), isRestoring && report.transfer() != null);
         TaskControl control = context.ownership().control().getTask(task.getPartition());
         if (control.isOwner(context.ownership().worker()) || host.isClosing()) {
             cancel();

@@ -232,7 +232,7 @@ final class TaskLoop extends Loop {
         }
 
         @Override
-        public boolean admitStandby(TaskStore store) {
+        public boolean pollWarmUp(TaskStore store) {
             return warmUp.offerCopy(task.getPartition(), store, this);
         }
 

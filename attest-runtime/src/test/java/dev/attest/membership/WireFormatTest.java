@@ -97,6 +97,17 @@ class WireFormatTest {
     }
 
     @Test
+    void pendingWarmUpIsTaggedInVersion2AndRestoringInVersion1() {
+        CopyReport standby = CopyReport.createWithoutStall(3, PhaseName.STANDBY, 10, 0, 0, null, false, 0, 0);
+        CopyReport restoring = CopyReport.createWithoutStall(3, PhaseName.RESTORING, 10, 0, 0, null, false, 0, 0);
+        Heartbeat heartbeat = createHeartbeat(List.of(standby.withWarmUpPending(true)));
+
+        assertThat(Heartbeat.decode(heartbeat.encode(FeatureLevel.LATEST))).isEqualTo(heartbeat);
+        assertThat(heartbeat.encode(FeatureLevel.LEVEL_1))
+                .isEqualTo(createHeartbeat(List.of(restoring)).encode(FeatureLevel.LEVEL_1));
+    }
+
+    @Test
     void heartbeatCarriesTheProgressOfATransfer() {
         Heartbeat heartbeat = createHeartbeat(List.of(COPY.withTransfer(new TransferProgress(30, 20, 10))));
 

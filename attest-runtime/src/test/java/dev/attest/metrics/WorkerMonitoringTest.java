@@ -36,6 +36,16 @@ class WorkerMonitoringTest {
     }
 
     @Test
+    void isNotReadyUntilTheWarmUpEnds() {
+        WorkerStatus warm = createStatus(0, 0, PhaseName.STANDBY);
+        CopyReport pending = warm.report().copies().get(0).withWarmUpPending(true);
+
+        assertThat(health.findReadinessProblem(createStatus(0, 0, pending)))
+                .contains("task 3 is waiting for the warm-up");
+        assertThat(health.findReadinessProblem(warm)).isEmpty();
+    }
+
+    @Test
     void isReadyWhileATaskWaitsForAHandover() {
         WorkerStatus running = createStatus(0, 0, PhaseName.RUNNING);
         CopyReport waiting = running.report().copies().get(0).withStall(new Stall(Stall.Cause.HANDOVER, "", 60_000));

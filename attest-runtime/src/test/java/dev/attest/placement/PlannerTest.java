@@ -335,6 +335,37 @@ class PlannerTest {
     }
 
     @Test
+    void defersOptionalHandoversUntilTheWarmUpEnds() {
+        ModelCluster cluster = startCluster(4, 1, 1, 1);
+        Worker added = cluster.addWorkers(1).get(0);
+        for (int round = 0; round < 30; round++) {
+            added.copies.replaceAll((partition, copy) -> copy.withWarmUpPending(copy.isCaughtUpStandby()));
+            cluster.applyPlan();
+            cluster.advanceWorkers();
+        }
+        assertThat(cluster.listTasks(added)).isEmpty();
+
+        cluster.converge();
+        assertThat(cluster.listTasks(added)).hasSize(2);
+    }
+
+    @Test
+    void warmUpDelaysALeavingOwnerButNoFailover() {
+        ModelCluster cluster = startCluster(1, 2, 1, 1);
+        Worker owner = cluster.workers.get(cluster.placements[0].owner());
+        Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        standby.copies.replaceAll((partition, copy) -> copy.withWarmUpPending(true));
+
+        owner.status = Status.LEAVING;
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(owner.id);
+
+        owner.status = Status.ABSENT;
+        cluster.applyPlan();
+        assertThat(cluster.placements[0].owner()).isEqualTo(standby.id);
+    }
+
+    @Test
     void cancelsTransferToReceiverThatFallsBehindBeforeItsClaim() {
         ModelCluster cluster = startCluster(1, 2, 1, 1);
         Placement before = cluster.placements[0];

@@ -22,7 +22,8 @@ class OverloadDetectorTest {
     void onlyLateRunningTasksCount(
             PhaseName phase, long lag, long processedCount, Stall.Cause cause, boolean expected) {
         Stall stall = cause == null ? null : new Stall(cause, "", 1_000);
-        CopyReport copy = new CopyReport(0, phase, 0, 0, lag, null, false, processedCount, 0, stall, false, null);
+        CopyReport copy =
+                new CopyReport(0, phase, 0, 0, lag, null, false, processedCount, 0, stall, false, null, false);
 
         assertThat(new OverloadDetector().detectOverload(List.of(copy))).isEqualTo(expected);
     }

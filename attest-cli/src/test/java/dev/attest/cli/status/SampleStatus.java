@@ -86,7 +86,8 @@ final class SampleStatus {
                         1000,
                         findStall(partition),
                         partition == 40,
-                        phase == PhaseName.RESTORING && partition == 20 ? new TransferProgress(100, 80, 0) : null));
+                        phase == PhaseName.RESTORING && partition == 20 ? new TransferProgress(100, 80, 0) : null,
+                        false));
     }
 
     private static Stall findStall(int partition) {

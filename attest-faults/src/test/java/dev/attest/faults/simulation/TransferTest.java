@@ -101,6 +101,7 @@ class TransferTest extends LoadedFleetTestBase {
         assertThat(listTargetCopies())
                 .anyMatch(copy -> copy.transfer() != null)
                 .anyMatch(CopyReport::isCaughtUpStandby)
+                .allMatch(CopyReport::isRestoringOrWarmingUp)
                 .noneMatch(copy -> copy.phase() == PhaseName.RUNNING);
 
         runFor(30_000);

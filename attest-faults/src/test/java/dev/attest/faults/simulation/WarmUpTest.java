@@ -16,6 +16,7 @@ import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreOptions;
+import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
@@ -46,7 +47,7 @@ class WarmUpTest {
     @Test
     void callsNoUserCodeByDefault() {
         startWorkers();
-        runUntil(() -> fleet.countCopies(0, PhaseName.STANDBY) == 1);
+        runUntil(this::hasWarmStandby);
         assertThat(dryRunCounts).isEmpty();
         checkFailover();
     }
@@ -55,7 +56,7 @@ class WarmUpTest {
     void discardsTheWritesOfDryRuns() {
         builder.allowDryRuns();
         startWorkers();
-        runUntil(() -> fleet.countCopies(0, PhaseName.STANDBY) == 1);
+        runUntil(this::hasWarmStandby);
         assertThat(dryRunCounts).isNotEmpty();
         checkFailover();
     }
@@ -65,7 +66,7 @@ class WarmUpTest {
         builder.allowDryRuns();
         failsDryRuns = true;
         startWorkers();
-        runUntil(() -> fleet.countCopies(0, PhaseName.STANDBY) == 1);
+        runUntil(this::hasWarmStandby);
         assertThat(dryRunCounts).hasSize(1);
         checkFailover();
     }
@@ -79,8 +80,25 @@ class WarmUpTest {
         fleet.machines().get(1).setEnabled(true);
         runUntil(() -> fleet.countCopies(0, PhaseName.RESTORING) == 1);
         runFor(2_000);
-        assertThat(fleet.countCopies(0, PhaseName.STANDBY)).isOne();
+        assertThat(hasWarmStandby()).isTrue();
         assertThat(dryRunCounts).isEmpty();
+    }
+
+    @Test
+    void standbyTakesOverDuringItsWarmUp() {
+        builder.allowDryRuns();
+        startWorkers();
+        runUntil(() -> fleet.countCopies(0, PhaseName.STANDBY) == 1);
+        assertThat(fleet.listCopies(0)).anyMatch(copy -> copy.isCaughtUpStandby() && copy.isWarmUpPending());
+
+        fleet.machines().get(0).setEnabled(false);
+        fleet.machines().get(0).crash(true);
+        runUntil(() -> fleet.countCopies(0, PhaseName.RUNNING) == 1);
+        assertThat(fleet.listCopies(0)).noneMatch(CopyReport::isWarmUpPending);
+    }
+
+    private boolean hasWarmStandby() {
+        return fleet.listCopies(0).stream().anyMatch(copy -> copy.isCaughtUpStandby() && !copy.isWarmUpPending());
     }
 
     /** The owners must have counted each record once, before and after the failover. */
@@ -97,8 +115,7 @@ class WarmUpTest {
     }
 
     private Processor<byte[], byte[]> createProcessor(TaskContext task) {
-        boolean isDryRun =
-                fleet.countCopies(0, PhaseName.RUNNING) == 1 && fleet.countCopies(0, PhaseName.RESTORING) == 1;
+        boolean isDryRun = fleet.countCopies(0, PhaseName.RUNNING) == 1 && fleet.countCopies(0, PhaseName.STANDBY) == 1;
         KeyValueStore<String, Long> counts = task.getKeyValueStore(COUNTS);
         return record -> {
             Long previous = counts.get("");
