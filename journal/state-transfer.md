@@ -75,10 +75,35 @@ among threads, and a transfer has five. A copy that lacked disk space also fell 
 new copies now yield to late tasks, and wait for space. A complete pause was rejected, because a stopping owner would time
 out during a long backlog. All figures here precede that change.
 
-**The target is missed on this machine:** 5.3 million IDs/s with 100 million IDs. The fixed part decides for small state.
-Most of it is the [warm-up](handover.md) and its compilation, for which the first `STANDBY` report waits. Reporting a copy
-as caught up first, and delaying only its handover, would remove that from this figure; it needs another field in the
-heartbeat, and rolling restarts would have to wait for that field. Untried: reusing the arrays of responses.
+## The warm-up after the copies
+
+In the results above, a copy stayed `RESTORING` until the [warm-up](handover.md) had ended. CPU time per thread, sampled
+each second, showed two costs. The dry runs and their compilation shared the core with the transfers. And the coordinator
+places only 512 MiB of restoring copies on a worker, so in one run no byte arrived for 4 s while complete copies waited.
+
+A copy now reports `STANDBY` at once, with a heartbeat tag that delays only planned handovers, and the warm-up follows.
+
+| 40.5 million IDs, 0.96 GB | Before | After |
+| --- | --- | --- |
+| Until all copies have caught up, s | 18.0, 19.8; 16.8 in an earlier run | 10.1, 9.2 |
+| CPU time of the new worker, s | 15.3, 14.5 | 9.7, 8.5 |
+| Second run: background threads (writes, audit, filters) | 3.5 | 2.8 |
+| Second run: C1 and C2 | 3.7 | 2.0 |
+| Second run: TLS and the socket | 2.2 | 1.6 |
+| Second run: task thread | 2.6 | 0.8 |
+| Local `cp` and `sync`, s | 2.8 | 1.4 |
+
+The load average was 100 to 180, and the `cp` shows that the first series had the slower machine. The warm-up's work is
+moved, not removed: a task is protected sooner, but the worker does not get its first task much sooner.
+
+| Option | Why not, or why |
+| --- | --- |
+| Defer the warm-up until no copy restores | One long rebuild, or a copy that waits for disk space, would block all handovers. Only transfers defer it without a limit, since they block optional handovers anyway |
+| A stopping owner ignores the warm-up | A rolling restart that follows `attest status` would move tasks to an interpreted processing path. The owner waits, unless transfers defer the warm-up |
+| `STANDBY` in heartbeats of version 1 too | They have no tag, so the coordinator would move tasks at once. They keep `RESTORING` |
+
+**The target is still missed on this machine:** 4.2 million IDs/s with 40.5 million IDs. The core is now busy for over
+90% of the time, so no wait is left to remove. Untried: reusing the arrays of responses.
 
 ## Found by the tests
 
