@@ -4,6 +4,7 @@ import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,12 +52,20 @@ final class ClusterProcesses {
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(directory.resolve(name + PID_SUFFIX))
                             .strip()))
-                    .filter(process -> process.info()
-                            .commandLine()
-                            .orElse("")
+                    .filter(process -> readCommandLine(process)
                             .contains(directory.resolve(name).toString()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** On Linux, {@link ProcessHandle.Info#commandLine} ends after 4,096 bytes, within a worker's JVM options. */
+    private static String readCommandLine(ProcessHandle process) {
+        try {
+            return new String(
+                    Files.readAllBytes(Path.of("/proc/" + process.pid() + "/cmdline")), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return process.info().commandLine().orElse("");
         }
     }
 
