@@ -12,11 +12,11 @@ import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.LoadGenerator;
 import dev.attest.harness.load.LoadSettings;
 import dev.attest.harness.load.Workload;
-import dev.attest.task.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.IsolationLevel;
@@ -78,8 +78,16 @@ class BrokerLimitsIT {
             job.stopLoad();
             waitUntil("the abort", () -> !transactions.hasUncommittedRecords(job.getOutputTopic()));
 
-            job.startWorker();
-            assertThat(job.waitForVerdicts()).containsOnly(Verdict.Kind.REBUILD);
+            // The status can still show the verdicts of the killed worker.
+            ChildProcess successor = job.startWorker();
+            for (int partition = 0; partition < 2; partition++) {
+                Pattern verdict = Pattern.compile("Task " + partition + ": (REUSE|REPLAY|REBUILD|HALT)");
+                waitUntil(
+                        "the successor's verdict",
+                        () -> verdict.matcher(successor.readLog()).find());
+                assertThat(verdict.matcher(successor.readLog()).results().map(match -> match.group(1)))
+                        .startsWith("REBUILD");
+            }
             job.resendAndCheck();
         }
     }
