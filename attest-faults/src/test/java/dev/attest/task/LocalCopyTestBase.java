@@ -80,7 +80,7 @@ abstract class LocalCopyTestBase {
         return new LocalCopy(0, createContext(monitor));
     }
 
-    TaskContext createContext(LogMonitor monitor) {
+    WorkerContext createContext(LogMonitor monitor) {
         WorkerSettings settings = new WorkerSettings(
                 "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST);
         StateDirectory directory = StateDirectories.open(
@@ -89,7 +89,7 @@ abstract class LocalCopyTestBase {
                 StoreOptions.forTests(),
                 Runnable::run,
                 scheduler.getRandom());
-        return new TaskContext(
+        return new WorkerContext(
                 settings,
                 program,
                 log,

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** A copy at commit 2 is no longer placed on its worker, and another worker holds the task. */
 class RetentionTest extends LocalCopyTestBase {
-    private final TaskContext context = createContext(startMonitor());
+    private final WorkerContext context = createContext(startMonitor());
     private final LocalCopy copy = new LocalCopy(0, context);
     private final LocalCopy otherOwners = createCopy(context.monitor());
     private final Changelog changelog =

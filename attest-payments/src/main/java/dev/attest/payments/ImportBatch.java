@@ -9,7 +9,7 @@ import java.util.Arrays;
  * format version byte followed by entries. Integers are zigzag varints, and byte strings follow their length.
  *
  * <pre>
- * 0 merchant payment_id stamp_seconds_minus_the_previous_entry's
+ * 0 merchant payment_id timestamp_seconds_minus_the_previous_entry's
  * 1 merchant currency total_minor payment_count
  * 2 start_offset end_offset is_final
  * </pre>
@@ -17,7 +17,7 @@ import java.util.Arrays;
 public final class ImportBatch {
     /** Receives the entries of a batch. */
     interface Visitor {
-        void visitId(byte[] merchant, byte[] paymentId, long stampMs);
+        void visitId(byte[] merchant, byte[] paymentId, long timestampMs);
 
         void visitTotal(byte[] merchant, byte[] currency, Total total);
 
@@ -31,15 +31,15 @@ public final class ImportBatch {
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
-    private long previousStampSeconds;
-    private long maxStampMs;
+    private long previousTimestampSeconds;
+    private long maxTimestampMs;
 
-    /** Adds an ID that was accepted at {@code stampMs}. The arrays are results of {@link Identifiers#encodeId}. */
-    public void addId(byte[] merchant, byte[] paymentId, long stampMs) {
+    /** Adds an ID that was accepted at {@code timestampMs}. The arrays are results of {@link Identifiers#encodeId}. */
+    public void addId(byte[] merchant, byte[] paymentId, long timestampMs) {
         startEntry(ID_ENTRY, merchant, paymentId);
-        Varints.writeLong(stampMs / 1000 - previousStampSeconds, buffer);
-        previousStampSeconds = stampMs / 1000;
-        maxStampMs = Math.max(maxStampMs, stampMs);
+        Varints.writeLong(timestampMs / 1000 - previousTimestampSeconds, buffer);
+        previousTimestampSeconds = timestampMs / 1000;
+        maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
     }
 
     /** Adds an opening total. {@code currency} is a result of {@link Identifiers#encodeCurrency}. */
@@ -55,14 +55,14 @@ public final class ImportBatch {
         Varints.writeLong(startOffset, buffer);
         Varints.writeLong(endOffset, buffer);
         Varints.writeLong(isFinal ? 1 : 0, buffer);
-        maxStampMs = Math.max(maxStampMs, streamTimeMs);
+        maxTimestampMs = Math.max(maxTimestampMs, streamTimeMs);
     }
 
     /** Removes the entries, and keeps the memory. */
     public void clear() {
         buffer.position(1);
-        previousStampSeconds = 0;
-        maxStampMs = 0;
+        previousTimestampSeconds = 0;
+        maxTimestampMs = 0;
     }
 
     public boolean isEmpty() {
@@ -75,7 +75,7 @@ public final class ImportBatch {
 
     /** Returns the timestamp that the record must have. */
     public long getTimestampMs() {
-        return maxStampMs;
+        return maxTimestampMs;
     }
 
     public byte[] toByteArray() {
@@ -88,7 +88,7 @@ public final class ImportBatch {
             throw new IllegalArgumentException("an import batch does not start with format version " + FORMAT_VERSION);
         }
         ByteBuffer input = ByteBuffer.wrap(value).position(1);
-        long stampSeconds = 0;
+        long timestampSeconds = 0;
         try {
             while (input.hasRemaining()) {
                 byte type = input.get();
@@ -100,8 +100,8 @@ public final class ImportBatch {
                 byte[] merchant = readField(input);
                 byte[] field = readField(input);
                 if (type == ID_ENTRY) {
-                    stampSeconds += Varints.readLong(input);
-                    visitor.visitId(merchant, field, 1000 * stampSeconds);
+                    timestampSeconds += Varints.readLong(input);
+                    visitor.visitId(merchant, field, 1000 * timestampSeconds);
                 } else if (type == TOTAL_ENTRY && field.length == Identifiers.CURRENCY_LENGTH) {
                     visitor.visitTotal(merchant, field, new Total(Varints.readLong(input), Varints.readLong(input)));
                 } else {

@@ -73,10 +73,10 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     }
 
     @Override
-    public void visitId(byte[] merchant, byte[] paymentId, long stampMs) {
+    public void visitId(byte[] merchant, byte[] paymentId, long timestampMs) {
         addMerchant(merchant);
         seenIds.prefetch(merchant, paymentId);
-        additions.add(() -> seenIds.add(merchant, paymentId, stampMs));
+        additions.add(() -> seenIds.add(merchant, paymentId, timestampMs));
         if (additions.size() == MAX_PREFETCH_COUNT) {
             applyAdditions();
         }

@@ -20,7 +20,7 @@ public final class Payments {
     /** The longest merchant ID and the longest payment ID, in UTF-8 bytes. */
     public static final int MAX_ID_BYTES = 256;
 
-    /** The topic of {@link ImportBatch} values. Each record's timestamp is at least the latest stamp in its batch. */
+    /** The topic of {@link ImportBatch} values. Each record's timestamp is at least the latest timestamp in its batch. */
     public static final Topic<byte[], byte[]> IMPORTS = Topic.managed("import", Serdes.ByteArray(), Serdes.ByteArray());
 
     static final KeyValueSpec<byte[], Total> TOTALS = KeyValueSpec.of("totals", Serdes.ByteArray(), Total.SERDE);

@@ -24,9 +24,9 @@ class StoredFormatTest {
             }
 
             @Override
-            public void visitId(byte[] merchant, byte[] paymentId, long stampMs) {
-                entries.add(new String(merchant, UTF_8) + " " + new String(paymentId, UTF_8) + " " + stampMs);
-                copy.addId(merchant, paymentId, stampMs);
+            public void visitId(byte[] merchant, byte[] paymentId, long timestampMs) {
+                entries.add(new String(merchant, UTF_8) + " " + new String(paymentId, UTF_8) + " " + timestampMs);
+                copy.addId(merchant, paymentId, timestampMs);
             }
 
             @Override

@@ -1,11 +1,11 @@
 package dev.attest.control;
 
 import dev.attest.api.Partitioner;
-import dev.attest.control.ControlRecord.Beacon;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Endpoint;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.LeaderHeartbeatRecord;
 import dev.attest.control.ControlRecord.Level;
 import dev.attest.control.ControlRecord.LevelHold;
 import dev.attest.control.ControlRecord.Member;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * of a task that cannot exist, which a release of format version 1 reads and ignores.
  *
  * <p>A worker of that release that wakes at level 2 can read no heartbeat, and would elect itself and fence every owner. So
- * at level 2, claims, placements and beacons have version 2, which hides them from it. The last two also have other keys,
+ * at level 2, claims, placements and leader heartbeats have version 2, which hides them from it. The last two also have other keys,
  * and {@link ControlState} then ignores the old ones.
  */
 public final class ControlCodec {
@@ -48,7 +48,7 @@ public final class ControlCodec {
     private static final int CLAIM = 1;
     private static final int PLACEMENT = 2;
     private static final int HALT = 3;
-    private static final int BEACON = 4;
+    private static final int LEADER_HEARTBEAT = 4;
     private static final int IDENTITY = 5;
     private static final int LEVEL = 6;
     private static final int RECORD_DECISION = 16;
@@ -79,7 +79,7 @@ public final class ControlCodec {
                 && !KEY_PATTERN.matcher(key).matches();
     }
 
-    /** Returns the key of version 2 that replaces {@code key}, if that is a placement's or a beacon's. */
+    /** Returns the key of version 2 that replaces {@code key}, if that is a placement's or a leader heartbeat's. */
     static String getSupersedingKey(String key) {
         return "v2/" + key;
     }
@@ -98,7 +98,7 @@ public final class ControlCodec {
             key = "halt/" + halt.partition();
         } else if (record instanceof RecordDecision decision) {
             key = "decision/" + decision.record().partition();
-        } else if (record instanceof Beacon) {
+        } else if (record instanceof LeaderHeartbeatRecord) {
             key = "beacon";
         } else if (record instanceof Level level) {
             key = "level/" + level.level().getNumber();
@@ -118,7 +118,7 @@ public final class ControlCodec {
             // Keyed by content: compaction merges equal identities and keeps conflicting ones.
             key = "identity/" + UUID.nameUUIDFromBytes(encodeValue(record));
         }
-        if ((record instanceof Placement || record instanceof Beacon)
+        if ((record instanceof Placement || record instanceof LeaderHeartbeatRecord)
                 && selectFormatVersion(record, featureLevel) > 1) {
             key = getSupersedingKey(key);
         }
@@ -164,8 +164,8 @@ public final class ControlCodec {
                     .writeLong(decision.record().position())
                     .writeUuid(decision.topicId())
                     .writeEnum(decision.action());
-        } else if (record instanceof Beacon beacon) {
-            writer.writeLong(BEACON).writeBytes(beacon.payload());
+        } else if (record instanceof LeaderHeartbeatRecord leaderHeartbeat) {
+            writer.writeLong(LEADER_HEARTBEAT).writeBytes(leaderHeartbeat.payload());
         } else if (record instanceof Level level) {
             writer.writeLong(LEVEL).writeLong(level.level().getNumber());
         } else if (record instanceof LevelHold) {
@@ -226,7 +226,9 @@ public final class ControlCodec {
 
     private static int selectFormatVersion(ControlRecord record, FeatureLevel featureLevel) {
         if (featureLevel != FeatureLevel.LEVEL_1
-                && (record instanceof Claim || record instanceof Placement || record instanceof Beacon)) {
+                && (record instanceof Claim
+                        || record instanceof Placement
+                        || record instanceof LeaderHeartbeatRecord)) {
             return 2;
         }
         return record instanceof RecordDecision
@@ -283,7 +285,7 @@ public final class ControlCodec {
                         new RecordId(reader.readString(), reader.readCount(), reader.readLong()),
                         reader.readUuid(),
                         reader.readEnum(RecordDecision.Action.class));
-            case BEACON -> new Beacon(reader.readBytes());
+            case LEADER_HEARTBEAT -> new LeaderHeartbeatRecord(reader.readBytes());
             case IDENTITY ->
                 new Identity(
                         reader.readString(),

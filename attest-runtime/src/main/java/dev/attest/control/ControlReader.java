@@ -205,8 +205,8 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
-    public List<Logged<ControlRecord.Beacon>> getRecentBeacons() {
-        return visible.getRecentBeacons();
+    public List<Logged<ControlRecord.LeaderHeartbeatRecord>> getRecentLeaderHeartbeats() {
+        return visible.getRecentLeaderHeartbeats();
     }
 
     @Override

@@ -59,8 +59,8 @@ public sealed interface ControlRecord {
     }
 
     /** The coordinator's heartbeat. The placement package defines {@code payload}. */
-    @SuppressWarnings("ArrayRecordComponent") // Beacons are never compared.
-    record Beacon(byte[] payload) implements ControlRecord {}
+    @SuppressWarnings("ArrayRecordComponent") // These records are never compared.
+    record LeaderHeartbeatRecord(byte[] payload) implements ControlRecord {}
 
     /** Pins the cluster, the topics and the stores. Every live identity record binds every worker. */
     record Identity(String clusterId, SortedMap<String, PinnedTopic> topics, SortedMap<String, StoreDefinition> stores)

@@ -1,10 +1,10 @@
 package dev.attest.control;
 
 import dev.attest.api.Partitioner;
-import dev.attest.control.ControlRecord.Beacon;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.LeaderHeartbeatRecord;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.log.Cursor;
 import dev.attest.store.FeatureLevel;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** The live records of a prefix of the control topic. One thread applies records; any thread reads. */
 public final class ControlState implements ControlView {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlState.class);
-    private static final int RECENT_BEACON_COUNT = 8;
+    private static final int RECENT_LEADER_HEARTBEAT_COUNT = 8;
 
     private final Map<String, Logged<ControlRecord>> recordsByKey = new HashMap<>();
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
@@ -41,7 +41,7 @@ public final class ControlState implements ControlView {
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
     private volatile List<Identity> identities = List.of();
-    private volatile List<Logged<Beacon>> beacons = List.of();
+    private volatile List<Logged<LeaderHeartbeatRecord>> leaderHeartbeats = List.of();
     private volatile @Nullable String readError;
     private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
     private volatile boolean isLevelHeld;
@@ -173,11 +173,11 @@ public final class ControlState implements ControlView {
                             isLive ? new Logged<>(decision, logged.offset()) : null,
                             task.isPlacementDerived()));
             changedPartitions.add(partition);
-        } else if (record instanceof Beacon value) {
-            List<Logged<Beacon>> recent =
-                    new ArrayList<>(beacons.subList(beacons.size() < RECENT_BEACON_COUNT ? 0 : 1, beacons.size()));
+        } else if (record instanceof LeaderHeartbeatRecord value) {
+            List<Logged<LeaderHeartbeatRecord>> recent = new ArrayList<>(leaderHeartbeats.subList(
+                    leaderHeartbeats.size() < RECENT_LEADER_HEARTBEAT_COUNT ? 0 : 1, leaderHeartbeats.size()));
             recent.add(new Logged<>(value, logged.offset()));
-            beacons = isLive ? List.copyOf(recent) : List.of();
+            leaderHeartbeats = isLive ? List.copyOf(recent) : List.of();
         } else if (record instanceof ControlRecord.Level level) {
             raiseFeatureLevel(level.level());
         } else if (record instanceof ControlRecord.PartitionerRevocation revocation) {
@@ -296,8 +296,8 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public List<Logged<Beacon>> getRecentBeacons() {
-        return beacons;
+    public List<Logged<LeaderHeartbeatRecord>> getRecentLeaderHeartbeats() {
+        return leaderHeartbeats;
     }
 
     @Override

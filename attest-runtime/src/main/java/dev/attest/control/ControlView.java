@@ -16,8 +16,8 @@ public interface ControlView {
     /** Returns the position after the last batch that changed a task. */
     long getTaskChangePosition();
 
-    /** Returns the last few beacons, oldest first. */
-    List<Logged<ControlRecord.Beacon>> getRecentBeacons();
+    /** Returns the last few leader heartbeats, oldest first. */
+    List<Logged<ControlRecord.LeaderHeartbeatRecord>> getRecentLeaderHeartbeats();
 
     List<ControlRecord.Identity> getIdentities();
 

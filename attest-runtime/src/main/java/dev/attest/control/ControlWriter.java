@@ -22,7 +22,7 @@ public record ControlWriter(
         this(log, partition, featureLevel, (record, offset) -> {});
     }
 
-    /** Creates a writer for a tool, which writes no placement and no beacon. */
+    /** Creates a writer for a tool, which writes no placement and no leader heartbeat. */
     public ControlWriter(Log log, TopicPartition partition) {
         this(log, partition, () -> FeatureLevel.LEVEL_1);
     }

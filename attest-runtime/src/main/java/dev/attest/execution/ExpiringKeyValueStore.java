@@ -41,6 +41,6 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
     @Override
     void writeValue(byte[] key, byte[] value) {
         time.beginWrite();
-        entries.put(key, TimePrefix.prepend(time.getStampMs() + timeToLiveMs, value));
+        entries.put(key, TimePrefix.prepend(time.getTimestampMs() + timeToLiveMs, value));
     }
 }

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A windowed set with the additions of the current {@link RecordTransaction} on top. They all have live stamps. */
+/** A windowed set with the additions of the current {@link RecordTransaction} on top. They all have live timestamps. */
 final class PendingMembers extends RecordTransaction.Participant implements WindowedSetBuffer {
     private final WindowedSetBuffer store;
     private final RecordTransaction transaction;
@@ -60,9 +60,9 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
     }
 
     @Override
-    public void add(byte[] key, byte[] member, long stampSeconds) {
+    public void add(byte[] key, byte[] member, long timestampSeconds) {
         transaction.countWrite((long) key.length + member.length);
-        Addition addition = new Addition(key, member, stampSeconds);
+        Addition addition = new Addition(key, member, timestampSeconds);
         if (first == null) {
             transaction.enlist(this);
             first = addition;
@@ -99,19 +99,19 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
     }
 
     private void applyAddition(Addition addition) {
-        store.add(addition.key, addition.member, addition.stampSeconds);
+        store.add(addition.key, addition.member, addition.timestampSeconds);
     }
 
-    /** Equal to another addition of the same pair, whatever its stamp. */
+    /** Equal to another addition of the same pair, whatever its timestamp. */
     private static final class Addition {
         private final byte[] key;
         private final byte[] member;
-        private final long stampSeconds;
+        private final long timestampSeconds;
 
-        Addition(byte[] key, byte[] member, long stampSeconds) {
+        Addition(byte[] key, byte[] member, long timestampSeconds) {
             this.key = key;
             this.member = member;
-            this.stampSeconds = stampSeconds;
+            this.timestampSeconds = timestampSeconds;
         }
 
         @Override

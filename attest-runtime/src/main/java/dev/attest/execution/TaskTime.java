@@ -86,7 +86,7 @@ final class TaskTime {
         }
 
         /** Returns the time from which a new entry's window or time to live counts. */
-        long getStampMs() {
+        long getTimestampMs() {
             return Math.max(ownTimeMs, getWriteTimeMs());
         }
 

@@ -37,16 +37,16 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
     }
 
     @Override
-    public boolean add(K key, M member, long stampMs) {
+    public boolean add(K key, M member, long timestampMs) {
         byte[] keyBytes = keys.encode(key);
         byte[] memberBytes = members.encode(member);
         time.beginWrite();
         long timeSeconds = time.getTimeMs() / 1000;
-        long stampSeconds = Math.min(Math.max(stampMs, 0), time.getStampMs()) / 1000;
-        if (timeSeconds - stampSeconds > windowSeconds || pairs.contains(keyBytes, memberBytes, timeSeconds)) {
+        long timestampSeconds = Math.min(Math.max(timestampMs, 0), time.getTimestampMs()) / 1000;
+        if (timeSeconds - timestampSeconds > windowSeconds || pairs.contains(keyBytes, memberBytes, timeSeconds)) {
             return false;
         }
-        pairs.add(keyBytes, memberBytes, stampSeconds);
+        pairs.add(keyBytes, memberBytes, timestampSeconds);
         return true;
     }
 

@@ -60,7 +60,8 @@ public final class Election {
         LeaderHeartbeat previous = latest;
         boolean wasCoordinator = isCoordinator();
         boolean isFirstRead = readOffset < 0;
-        for (Logged<ControlRecord.Beacon> record : context.control().getRecentBeacons()) {
+        for (Logged<ControlRecord.LeaderHeartbeatRecord> record :
+                context.control().getRecentLeaderHeartbeats()) {
             if (record.offset() <= readOffset) {
                 continue;
             }
@@ -80,7 +81,7 @@ public final class Election {
         return previous.reportRequestId() != latest.reportRequestId();
     }
 
-    private LeaderHeartbeat decodeRecord(Logged<ControlRecord.Beacon> record) {
+    private LeaderHeartbeat decodeRecord(Logged<ControlRecord.LeaderHeartbeatRecord> record) {
         try {
             return LeaderHeartbeat.decode(record.value());
         } catch (CorruptionException | UnsupportedFormatException e) {

@@ -11,7 +11,7 @@ import dev.attest.store.io.TaggedFields.Tag;
 import java.util.List;
 
 /**
- * The payload of a {@link ControlRecord.Beacon}: a format version and the components in declaration order, as {@link WireWriter} writes them.
+ * The payload of a {@link ControlRecord.LeaderHeartbeatRecord}: a format version and the components in declaration order, as {@link WireWriter} writes them.
  * The term and the request ID are the upper and lower 32 bits of one integer, which a release without terms passes on.
  *
  * @param succession the coordinator, which wrote it, and then its backups
@@ -34,13 +34,13 @@ public record LeaderHeartbeat(
         return term >= earlier.term;
     }
 
-    ControlRecord.Beacon encode(FeatureLevel level) {
+    ControlRecord.LeaderHeartbeatRecord encode(FeatureLevel level) {
         WireWriter writer = new WireWriter(level.getNumber());
         if (!probedTasks.isEmpty()) {
             writer.writeTagged(
                     PROBED_TASKS, field -> field.writeList(probedTasks, partition -> field.writeLong(partition)));
         }
-        return new ControlRecord.Beacon(writer.writeList(succession, writer::writeWorker)
+        return new ControlRecord.LeaderHeartbeatRecord(writer.writeList(succession, writer::writeWorker)
                 .writeLong(workerCount)
                 .writeLong(epochMs)
                 .writeLong(((long) term << Integer.SIZE) | Integer.toUnsignedLong(reportRequestId))
@@ -53,8 +53,9 @@ public record LeaderHeartbeat(
      * @throws CorruptionException if it is malformed
      * @throws UnsupportedFormatException if it has a newer format version or an unknown required field
      */
-    public static LeaderHeartbeat decode(ControlRecord.Beacon beacon) {
-        WireReader reader = new WireReader("leader heartbeat", beacon.payload(), FeatureLevel.LATEST.getNumber());
+    public static LeaderHeartbeat decode(ControlRecord.LeaderHeartbeatRecord leaderHeartbeat) {
+        WireReader reader =
+                new WireReader("leader heartbeat", leaderHeartbeat.payload(), FeatureLevel.LATEST.getNumber());
         List<WorkerId> succession = reader.readList(reader::readWorker);
         int workerCount = reader.readCount();
         long epochMs = reader.readLong();

@@ -178,8 +178,8 @@ public final class ClusterStatusReader {
     }
 
     private @Nullable LeaderHeartbeat findLeadership() {
-        return control.getRecentBeacons().stream()
-                .map(beacon -> LeaderHeartbeat.decode(beacon.value()))
+        return control.getRecentLeaderHeartbeats().stream()
+                .map(leaderHeartbeat -> LeaderHeartbeat.decode(leaderHeartbeat.value()))
                 .reduce((current, next) -> next.supersedes(current) ? next : current)
                 .orElse(null);
     }

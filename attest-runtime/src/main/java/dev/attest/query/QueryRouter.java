@@ -8,7 +8,7 @@ import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Backoff;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.SharedCall;
-import dev.attest.task.TaskContext;
+import dev.attest.task.WorkerContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -34,7 +34,7 @@ public final class QueryRouter implements AutoCloseable {
 
     private record Retry(long dueMs, Query query) {}
 
-    private final TaskContext context;
+    private final WorkerContext context;
     private final Scheduling scheduling;
     private final QueryServer server;
     private final QueryTimer timer;
@@ -47,7 +47,7 @@ public final class QueryRouter implements AutoCloseable {
     private final Queue<Retry> retries = new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueMs));
 
     /** {@code scheduling} is that of the thread that calls {@link #poll}. */
-    public QueryRouter(TaskContext context, CommittedReader tasks, Scheduling scheduling) {
+    public QueryRouter(WorkerContext context, CommittedReader tasks, Scheduling scheduling) {
         this.context = context;
         this.scheduling = scheduling;
         locator = new KeyLocator(context.ownership().control());

@@ -5,7 +5,7 @@ import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.SharedCall;
 import dev.attest.store.CommitPoint;
-import dev.attest.task.TaskContext;
+import dev.attest.task.WorkerContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,7 @@ final class QueryServer {
 
     private record Read(TaskAnswer answer, @Nullable CommitPoint commit) {}
 
-    private final TaskContext context;
+    private final WorkerContext context;
     private final CommittedReader tasks;
     private final FreshnessCheck freshness;
     private final QueryTimer timer;
@@ -31,7 +31,7 @@ final class QueryServer {
     private long controlPosition;
     private volatile long controlDeadlineMs = Long.MIN_VALUE;
 
-    QueryServer(TaskContext context, CommittedReader tasks, Scheduling scheduling) {
+    QueryServer(WorkerContext context, CommittedReader tasks, Scheduling scheduling) {
         this.context = context;
         this.tasks = tasks;
         freshness =

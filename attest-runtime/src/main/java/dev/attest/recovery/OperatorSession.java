@@ -179,8 +179,8 @@ final class OperatorSession implements AutoCloseable {
         }
 
         @Override
-        public List<Logged<ControlRecord.Beacon>> getRecentBeacons() {
-            return control.getRecentBeacons();
+        public List<Logged<ControlRecord.LeaderHeartbeatRecord>> getRecentLeaderHeartbeats() {
+            return control.getRecentLeaderHeartbeats();
         }
 
         @Override

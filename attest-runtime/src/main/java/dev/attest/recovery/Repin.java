@@ -231,8 +231,9 @@ public final class Repin {
                         lastCommits.stream()
                                 .flatMap(Optional::stream)
                                 .mapToInt(last -> last.getVersion().getNumber()),
-                        log.getControl().getRecentBeacons().stream()
-                                .mapToInt(beacon -> beacon.value().payload()[0]))
+                        log.getControl().getRecentLeaderHeartbeats().stream()
+                                .mapToInt(leaderHeartbeat ->
+                                        leaderHeartbeat.value().payload()[0]))
                 .max()
                 .orElse(0);
         if (number > log.getControl().getFeatureLevel().getNumber()) {

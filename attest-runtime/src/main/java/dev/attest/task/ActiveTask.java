@@ -51,7 +51,7 @@ final class ActiveTask implements Participant {
     private final SortedMap<String, UUID> inputIds;
     private final TaskHost host;
     private final Agreement agreement;
-    private final TaskContext context;
+    private final WorkerContext context;
     private @Nullable StoreException storeFailure;
     private @Nullable LostTail lostTail;
     private boolean isAbandoned;
@@ -73,7 +73,7 @@ final class ActiveTask implements Participant {
             TopicPartition changelog,
             LogReader input,
             FailedRecords failures,
-            TaskContext context,
+            WorkerContext context,
             TaskHost host) {
         this.failures = failures;
         this.changelog = changelog;

@@ -31,7 +31,7 @@ final class AgreedStores {
     }
 
     /** Opens the stores of the state and those of this worker's definition, which need not be the agreed one. */
-    static WriteBuffer openForDryRun(TaskStore store, TaskContext context) {
+    static WriteBuffer openForDryRun(TaskStore store, WorkerContext context) {
         Agreement agreement = context.ownership().control().getAgreement();
         if (agreement == null) {
             return store.openWriteBuffer(context.program().getStores());

@@ -31,7 +31,7 @@ final class ChangelogRepair implements AutoCloseable {
     private final SessionClaim claim;
     private final Changelog source;
     private final TopicPartition changelog;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final TaskHost host;
     private @Nullable Request<OffsetRange> offsets;
     private @Nullable Snapshot snapshot;
@@ -39,7 +39,7 @@ final class ChangelogRepair implements AutoCloseable {
     private long nextCheckMs;
     private boolean isActive;
 
-    ChangelogRepair(VerifiedState state, Changelog source, TaskContext context, TaskHost host) {
+    ChangelogRepair(VerifiedState state, Changelog source, WorkerContext context, TaskHost host) {
         store = state.getStore();
         claim = state.getClaim();
         logStart = state.getLogStart();

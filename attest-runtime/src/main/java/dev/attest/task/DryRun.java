@@ -27,7 +27,7 @@ final class DryRun {
     private static final long STEP_TIMEOUT_MS = 20;
 
     private final TopicPartition changelog;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final WriteBuffer buffer;
     private final Execution execution;
 
@@ -37,7 +37,7 @@ final class DryRun {
             TaskStore store,
             RecordedInput input,
             Function<ExecutionContext, Execution> program,
-            TaskContext context,
+            WorkerContext context,
             TaskHost host) {
         this.context = context;
         changelog = new TopicPartition(context.program().getTopics().getChangelog(), partition);

@@ -33,7 +33,7 @@ final class FailedRecords implements FailurePolicy {
     private static final int MAX_COMMITTED_SIGNATURE_COUNT = 16;
 
     private final int partition;
-    private final TaskContext context;
+    private final WorkerContext context;
 
     /** When each signature last was dead-lettered. While it recurs, its records are not retried. */
     private final Map<String, Long> permanentSignatures = new TreeMap<>();
@@ -52,7 +52,7 @@ final class FailedRecords implements FailurePolicy {
     /** The next record can replace the removal with another, so the task commits first. */
     private boolean isRemovalUncommitted;
 
-    FailedRecords(int partition, TaskContext context) {
+    FailedRecords(int partition, WorkerContext context) {
         this.partition = partition;
         this.context = context;
     }

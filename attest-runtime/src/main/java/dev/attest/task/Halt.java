@@ -12,10 +12,10 @@ final class Halt {
     private final int partition;
     private final Fault fault;
     private final long retryAtMs;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final @Nullable Request<Long> publication;
 
-    Halt(int partition, Fault fault, long retryAtMs, TaskContext context, Scheduling scheduling) {
+    Halt(int partition, Fault fault, long retryAtMs, WorkerContext context, Scheduling scheduling) {
         this.partition = partition;
         this.fault = fault;
         this.retryAtMs = retryAtMs;
@@ -24,7 +24,7 @@ final class Halt {
     }
 
     /** Appends the record that stops every copy of the task. */
-    static Request<Long> publish(int partition, Fault fault, TaskContext context, Scheduling scheduling) {
+    static Request<Long> publish(int partition, Fault fault, WorkerContext context, Scheduling scheduling) {
         ControlRecord record = new ControlRecord.Halt(partition, fault.reason());
         return new Request<>(
                 "publish the halt of task " + partition,
@@ -37,7 +37,7 @@ final class Halt {
     }
 
     /** Returns the published halt or the failed check on Kafka that stops every copy of the task, or null. */
-    static @Nullable String findSharedCause(TaskControl control, TaskContext context) {
+    static @Nullable String findSharedCause(TaskControl control, WorkerContext context) {
         return control.halt() != null
                 ? control.halt().reason()
                 : context.monitor().getFault();

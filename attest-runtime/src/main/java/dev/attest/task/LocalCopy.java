@@ -25,7 +25,7 @@ final class LocalCopy implements Replica {
     private static final long MAINTENANCE_INTERVAL_MS = 100;
 
     private final int partition;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final List<Truncator> truncators;
     private @Nullable TaskStore store;
     private @Nullable String damage;
@@ -43,7 +43,7 @@ final class LocalCopy implements Replica {
 
     private boolean hasRun;
 
-    LocalCopy(int partition, TaskContext context) {
+    LocalCopy(int partition, WorkerContext context) {
         this.partition = partition;
         this.context = context;
         truncators = Truncator.createAll(

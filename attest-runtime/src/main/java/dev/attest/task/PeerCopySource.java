@@ -40,7 +40,7 @@ final class PeerCopySource {
 
     private final int partition;
     private final LocalCopy copy;
-    private final TaskContext context;
+    private final WorkerContext context;
     private Backoff offerBackoff = createBackoff();
     private @Nullable Attempt attempt;
     private @Nullable Transfer transfer;
@@ -58,7 +58,7 @@ final class PeerCopySource {
     private int failureCount;
     private boolean mayHaveReceivedFiles = true;
 
-    PeerCopySource(int partition, LocalCopy copy, TaskContext context) {
+    PeerCopySource(int partition, LocalCopy copy, WorkerContext context) {
         this.partition = partition;
         this.copy = copy;
         this.context = context;

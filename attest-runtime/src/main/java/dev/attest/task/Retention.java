@@ -20,7 +20,7 @@ final class Retention implements AutoCloseable {
     private static final long LOW_DISK_RETENTION_MS = 30_000;
 
     private final LocalCopy copy;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final long retentionMs;
     private boolean isExamined;
     private long sinceMs;
@@ -28,7 +28,7 @@ final class Retention implements AutoCloseable {
     private boolean isDeleted;
 
     /** Unless {@code isExamined}, reads the evidence once, for the worker's report. */
-    Retention(LocalCopy copy, boolean isExamined, TaskContext context) {
+    Retention(LocalCopy copy, boolean isExamined, WorkerContext context) {
         this.copy = copy;
         this.isExamined = isExamined;
         this.context = context;

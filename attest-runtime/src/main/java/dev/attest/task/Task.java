@@ -49,7 +49,7 @@ public final class Task {
 
     private final int partition;
     private final TopicPartition changelogPartition;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final LocalCopy copy;
     private final PeerCopySource peerSource;
     private final CheckpointServer checkpointServer;
@@ -68,7 +68,7 @@ public final class Task {
     private long claimedPlacementOffset = -1;
 
     /** {@code onTransition} is called after the report shows a new phase or the end of the warm-up. */
-    public Task(int partition, TaskContext context, Runnable onTransition) {
+    public Task(int partition, WorkerContext context, Runnable onTransition) {
         this.partition = partition;
         this.context = context;
         changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);

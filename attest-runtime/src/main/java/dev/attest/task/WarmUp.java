@@ -48,7 +48,7 @@ public final class WarmUp {
     /** The copy that has the dry runs until {@code deadlineMs}. */
     private record Selection(int partition, TaskStore store, RecordedInput input, long deadlineMs) {}
 
-    private final TaskContext context;
+    private final WorkerContext context;
     private final Function<ExecutionContext, Execution> program;
     private final BitSet restoringPartitions = new BitSet();
     private final BitSet receivingPartitions = new BitSet();
@@ -62,7 +62,7 @@ public final class WarmUp {
     private long recordCount;
     private long processingMs;
 
-    public WarmUp(TaskContext context) {
+    public WarmUp(WorkerContext context) {
         this.context = context;
         program = context.program().createWarmUp();
         remainingRunCount = context.program().allowsDryRuns() ? MAX_RUN_COUNT : MAX_GENERATED_RUN_COUNT;

@@ -11,7 +11,7 @@ import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
-import dev.attest.task.TaskContext;
+import dev.attest.task.WorkerContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,14 +30,14 @@ final class AbandonedCalls {
 
     private record Call(RecordDecision hold, Thread thread, long controlPosition) {}
 
-    private final TaskContext context;
+    private final WorkerContext context;
     private final TaskDispatcher dispatcher;
     private final ControlView control;
     private final Reconciler reconciler;
     private final List<Call> calls = new ArrayList<>();
     private final Set<RecordId> retriedRecords = new HashSet<>();
 
-    AbandonedCalls(TaskContext context, TaskDispatcher dispatcher, Scheduling scheduling) {
+    AbandonedCalls(WorkerContext context, TaskDispatcher dispatcher, Scheduling scheduling) {
         this.context = context;
         this.dispatcher = dispatcher;
         control = context.ownership().control();

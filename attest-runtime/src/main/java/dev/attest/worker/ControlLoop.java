@@ -26,8 +26,8 @@ import dev.attest.runtime.WorkerSettings;
 import dev.attest.task.CopyReport;
 import dev.attest.task.DiskSpace;
 import dev.attest.task.SharedQueries;
-import dev.attest.task.TaskContext;
 import dev.attest.task.TaskReporter;
+import dev.attest.task.WorkerContext;
 import dev.attest.transfer.TransferService;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,7 @@ final class ControlLoop extends Loop {
     private final ControlReader control;
     private final ControlNotifier notifier;
     private final UpgradeCoordinator upgrades;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final RandomGenerator random;
     private final List<TaskLoop> taskLoops;
     private final TaskDispatcher dispatcher;
@@ -95,7 +95,7 @@ final class ControlLoop extends Loop {
                         taskCount -> new CommittedInputSearch(
                                 log, program.getTopics().getChangelog(), taskCount, this)));
         upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces);
-        context = new TaskContext(
+        context = new WorkerContext(
                 settings,
                 program,
                 log,

@@ -4,7 +4,7 @@ import dev.attest.control.ControlReader;
 import dev.attest.log.LogDescription;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
-import dev.attest.task.TaskContext;
+import dev.attest.task.WorkerContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class LostControlTail {
     private final CompletableFuture<Void> restartRequest = new CompletableFuture<>();
     private final ControlReader control;
-    private final TaskContext context;
+    private final WorkerContext context;
     private final String topic;
     private @Nullable UUID topicId;
     private @Nullable Request<Boolean> preparation;
 
-    LostControlTail(ControlReader control, TaskContext context) {
+    LostControlTail(ControlReader control, WorkerContext context) {
         this.control = control;
         this.context = context;
         topic = context.program().getTopics().getControl().topic();

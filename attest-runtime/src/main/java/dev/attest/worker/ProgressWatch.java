@@ -8,7 +8,7 @@ import dev.attest.store.InputProgress;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.TaskActivity;
-import dev.attest.task.TaskContext;
+import dev.attest.task.WorkerContext;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ final class ProgressWatch {
             Set.of(Stall.Cause.FENCE_PENDING, Stall.Cause.SUSPENDED, Stall.Cause.UNKNOWN);
 
     private final int partition;
-    private final TaskContext context;
+    private final WorkerContext context;
     private volatile @Nullable Stall stall;
     private volatile long measuredLag = UNKNOWN_LAG;
     private @Nullable InputProgress committed;
@@ -45,7 +45,7 @@ final class ProgressWatch {
     private long nextLogMs = Long.MIN_VALUE;
     private long pendingSinceMs = Long.MAX_VALUE;
 
-    ProgressWatch(int partition, TaskContext context) {
+    ProgressWatch(int partition, WorkerContext context) {
         this.partition = partition;
         this.context = context;
     }

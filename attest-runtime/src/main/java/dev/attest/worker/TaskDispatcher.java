@@ -4,7 +4,7 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Task;
-import dev.attest.task.TaskContext;
+import dev.attest.task.WorkerContext;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  * together, so that a transaction touches few brokers. The control thread writes; reads are thread-safe.
  */
 final class TaskDispatcher {
-    private final TaskContext context;
+    private final WorkerContext context;
     private final List<TaskLoop> loops;
     private final Runnable onTransition;
     private final SortedMap<Integer, TaskSlot> slots = new ConcurrentSkipListMap<>();
     private final SortedSet<Integer> ownedPartitions = new TreeSet<>();
 
-    TaskDispatcher(TaskContext context, List<TaskLoop> loops, Runnable onTransition) {
+    TaskDispatcher(WorkerContext context, List<TaskLoop> loops, Runnable onTransition) {
         this.context = context;
         this.loops = loops;
         this.onTransition = onTransition;

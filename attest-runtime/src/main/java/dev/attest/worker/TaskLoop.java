@@ -10,9 +10,9 @@ import dev.attest.runtime.RandomIds;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.TaskStore;
 import dev.attest.task.Task;
-import dev.attest.task.TaskContext;
 import dev.attest.task.TaskHost;
 import dev.attest.task.WarmUp;
+import dev.attest.task.WorkerContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +35,7 @@ final class TaskLoop extends Loop {
     /** Repairs a lost or expired copy of the offsets of idle tasks. */
     private static final long OFFSET_REPUBLISH_INTERVAL_MS = 15_000;
 
-    private final TaskContext context;
+    private final WorkerContext context;
     private final RandomGenerator random;
     private final BooleanSupplier isClosing;
     private final CommitCycle cycle;
@@ -52,7 +52,7 @@ final class TaskLoop extends Loop {
     private boolean hasLeavingTask;
     private @Nullable Session lastSession;
 
-    TaskLoop(TaskContext context, RandomGenerator random, BooleanSupplier isClosing) {
+    TaskLoop(WorkerContext context, RandomGenerator random, BooleanSupplier isClosing) {
         super(context.clock());
         this.context = context;
         this.random = random;

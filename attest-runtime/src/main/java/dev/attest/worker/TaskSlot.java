@@ -3,8 +3,8 @@ package dev.attest.worker;
 import dev.attest.runtime.Scheduling;
 import dev.attest.task.CopyReport;
 import dev.attest.task.Task;
-import dev.attest.task.TaskContext;
 import dev.attest.task.TaskReporter;
+import dev.attest.task.WorkerContext;
 
 /** A task and the loop that should step it. The control thread chooses; the current loop hands the task over. */
 final class TaskSlot {
@@ -13,7 +13,7 @@ final class TaskSlot {
     private volatile TaskLoop target;
     private volatile Scheduling host;
 
-    TaskSlot(Task task, TaskLoop host, TaskContext context) {
+    TaskSlot(Task task, TaskLoop host, WorkerContext context) {
         watch = new ProgressWatch(task.getPartition(), context);
         this.task = task;
         this.host = host;

@@ -29,7 +29,7 @@ class ControlCodecTest {
             new ControlRecord.Placement(2047, WORKER, List.of(WORKER), List.of(5L, 1L << 40)),
             new ControlRecord.Placement(0, null, List.of(), List.of()),
             new ControlRecord.Halt(3, "the disk is ahead of the log"),
-            new ControlRecord.Beacon(new byte[] {1, 2, 3}),
+            new ControlRecord.LeaderHeartbeatRecord(new byte[] {1, 2, 3}),
             new ControlRecord.Identity(
                     "cluster",
                     new TreeMap<>(Map.of("payments", new ControlRecord.PinnedTopic(new UUID(9, 10), 16))),

@@ -64,7 +64,8 @@ class WireFormatTest {
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "020406");
 
         assertThat(leaderHeartbeat.encode(FeatureLevel.LEVEL_1).payload()).isEqualTo(expected);
-        assertThat(LeaderHeartbeat.decode(new ControlRecord.Beacon(expected))).isEqualTo(leaderHeartbeat);
+        assertThat(LeaderHeartbeat.decode(new ControlRecord.LeaderHeartbeatRecord(expected)))
+                .isEqualTo(leaderHeartbeat);
     }
 
     @Test
@@ -73,7 +74,8 @@ class WireFormatTest {
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "0204" + "8680808020");
 
         assertThat(leaderHeartbeat.encode(FeatureLevel.LEVEL_1).payload()).isEqualTo(expected);
-        assertThat(LeaderHeartbeat.decode(new ControlRecord.Beacon(expected))).isEqualTo(leaderHeartbeat);
+        assertThat(LeaderHeartbeat.decode(new ControlRecord.LeaderHeartbeatRecord(expected)))
+                .isEqualTo(leaderHeartbeat);
     }
 
     @Test

@@ -11,10 +11,10 @@ public interface WindowedSetBuffer extends WindowedSetReader {
     void prefetch(byte[] key, byte[] member);
 
     /**
-     * Adds an entry, which is stored until {@code stampSeconds} expires, also if the pair has another one. The stamp can be
+     * Adds an entry, which is stored until {@code timestampSeconds} expires, also if the pair has another one. The timestamp can be
      * before or after the stream time.
      */
-    void add(byte[] key, byte[] member, long stampSeconds);
+    void add(byte[] key, byte[] member, long timestampSeconds);
 
     /**
      * Returns at least the keys of the entries that are committed now, in any order and with repetitions. Keys of expired

@@ -6,7 +6,7 @@ public interface WindowedSetReader {
     int MAX_PAIR_BYTES = 4000;
 
     /**
-     * Returns whether the pair has a stamp of at least {@code streamTimeSeconds - windowSeconds}, and did not expire
+     * Returns whether the pair has a timestamp of at least {@code streamTimeSeconds - windowSeconds}, and did not expire
      * under an earlier, shorter window.
      */
     boolean contains(byte[] key, byte[] member, long streamTimeSeconds);

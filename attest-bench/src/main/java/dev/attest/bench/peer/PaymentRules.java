@@ -21,7 +21,7 @@ public final class PaymentRules {
     private final long windowSeconds;
     private final PartitioningModel partitioning;
     private long streamTimeSeconds;
-    private long stampSeconds;
+    private long timestampSeconds;
 
     public PaymentRules(PaymentState state, int partition, long windowSeconds, PartitioningModel partitioning) {
         this.partitioning = partitioning;
@@ -46,7 +46,7 @@ public final class PaymentRules {
             state.putTotal(
                     STREAM_TIME_KEY, ByteBuffer.allocate(8).putLong(seconds).array());
         }
-        stampSeconds = isValid ? streamTimeSeconds : Math.max(streamTimeSeconds, clockMs / 1000);
+        timestampSeconds = isValid ? streamTimeSeconds : Math.max(streamTimeSeconds, clockMs / 1000);
     }
 
     /** Applies the input record at {@code offset} to the state and returns its result as JSON. */
@@ -77,7 +77,7 @@ public final class PaymentRules {
         long total = stored == null ? 0 : ByteBuffer.wrap(stored).getLong(0);
         long count = stored == null ? 0 : ByteBuffer.wrap(stored).getLong(8);
         byte[] seenKey = StateKeys.encodeSeenKey(merchant, payment.paymentId);
-        if (state.getStamp(seenKey) >= streamTimeSeconds - windowSeconds) {
+        if (state.getTimestamp(seenKey) >= streamTimeSeconds - windowSeconds) {
             return writer.writePayment(partition, offset, true, payment, total, count);
         }
         try {
@@ -86,7 +86,7 @@ public final class PaymentRules {
             return writer.writeRejection(partition, offset, "total_minor would overflow 64 bits");
         }
         count++;
-        state.putStamp(seenKey, stampSeconds, streamTimeSeconds);
+        state.putTimestamp(seenKey, timestampSeconds, streamTimeSeconds);
         if (stored == null && partitioning.addMerchant(merchant)) {
             byte[] earlier = getFirstMerchants();
             state.putTotal(

@@ -9,8 +9,8 @@ public interface PaymentState {
 
     void putTotal(byte[] key, byte[] value);
 
-    /** Returns the stamp of {@code key}, or {@link Long#MIN_VALUE} if it is absent. It may be outside the window. */
-    long getStamp(byte[] key);
+    /** Returns the timestamp of {@code key}, or {@link Long#MIN_VALUE} if it is absent. It may be outside the window. */
+    long getTimestamp(byte[] key);
 
-    void putStamp(byte[] key, long stampSeconds, long nowSeconds);
+    void putTimestamp(byte[] key, long timestampSeconds, long nowSeconds);
 }

@@ -37,7 +37,7 @@ import org.rocksdb.RocksDBException;
  */
 final class StreamsImport {
     /** As in {@code attest load --import}. */
-    private static final Duration STAMP_SPAN = Duration.ofDays(6);
+    private static final Duration TIMESTAMP_SPAN = Duration.ofDays(6);
 
     private static final int CORES_PER_SENDER = 3;
 
@@ -47,7 +47,8 @@ final class StreamsImport {
     private final int idCount;
     private final int coreCount;
     private final short[] partitions;
-    private final long firstStampSeconds = Instant.now().minus(STAMP_SPAN).getEpochSecond();
+    private final long firstTimestampSeconds =
+            Instant.now().minus(TIMESTAMP_SPAN).getEpochSecond();
 
     StreamsImport(Testbed testbed, Job job, Workload workload, long idCount) {
         this.job = job;
@@ -162,6 +163,6 @@ final class StreamsImport {
     }
 
     private byte[] encodeValue(long index) {
-        return StoreWriter.encodeStamp(firstStampSeconds + STAMP_SPAN.toSeconds() * index / idCount);
+        return StoreWriter.encodeTimestamp(firstTimestampSeconds + TIMESTAMP_SPAN.toSeconds() * index / idCount);
     }
 }

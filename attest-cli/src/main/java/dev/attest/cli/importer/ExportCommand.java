@@ -171,10 +171,12 @@ public final class ExportCommand implements Callable<Integer> {
                         partition,
                         partitionCount,
                         totalCount)) {
-            snapshot.visitMembers(idStore, (merchant, paymentId, stampSeconds) -> {
+            snapshot.visitMembers(idStore, (merchant, paymentId, timestampSeconds) -> {
                 Jobs.checkCancelled();
                 ids.writeRow(
-                        new String(merchant, UTF_8), new String(paymentId, UTF_8), Long.toString(1000 * stampSeconds));
+                        new String(merchant, UTF_8),
+                        new String(paymentId, UTF_8),
+                        Long.toString(1000 * timestampSeconds));
             });
             MerchantTotal.scanTotals(program.openCommittedState(snapshot.getReader(), snapshot.getCommit()))
                     .forEach(row -> totals.writeRow(

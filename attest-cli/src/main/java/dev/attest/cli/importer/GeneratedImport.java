@@ -17,23 +17,23 @@ import org.apache.kafka.clients.admin.Admin;
 
 /** Imports the IDs of generated payments without a file, to fill the state for a load test. */
 public record GeneratedImport(Workload workload, long firstIndex, long idCount, double idsPerSecond, int threadCount) {
-    private static final Duration STAMP_SPAN = Duration.ofDays(6);
+    private static final Duration TIMESTAMP_SPAN = Duration.ofDays(6);
     private static final int PACING_INTERVAL = 1_024;
 
     public GeneratedImport {
         Jobs.checkThreadCount(threadCount);
     }
 
-    /** Returns once the workers have committed the IDs. Their stamps are spread evenly over the last six days. */
+    /** Returns once the workers have committed the IDs. Their timestamps are spread evenly over the last six days. */
     public void importIds(ConnectionOptions connection) throws IOException, InterruptedException, ExecutionException {
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
         try (Admin admin = connection.connectAdmin();
                 ImportSession session = ImportTopic.open(
                                 admin, connection.createConfig().getApplicationId())
                         .openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output)) {
-            long firstStampMs = System.currentTimeMillis() - STAMP_SPAN.toMillis();
+            long firstTimestampMs = System.currentTimeMillis() - TIMESTAMP_SPAN.toMillis();
             List<Jobs.Job> jobs = IntStream.range(0, threadCount)
-                    .<Jobs.Job>mapToObj(threadIndex -> () -> sendIds(session, threadIndex, firstStampMs))
+                    .<Jobs.Job>mapToObj(threadIndex -> () -> sendIds(session, threadIndex, firstTimestampMs))
                     .toList();
             byte[] description = (workload + " " + firstIndex + " " + idCount).getBytes(StandardCharsets.UTF_8);
             session.runImport(
@@ -42,7 +42,7 @@ public record GeneratedImport(Workload workload, long firstIndex, long idCount, 
         }
     }
 
-    private void sendIds(ImportSession session, int threadIndex, long firstStampMs) {
+    private void sendIds(ImportSession session, int threadIndex, long firstTimestampMs) {
         PaymentSource source = new PaymentSource(workload);
         ImportWriter writer = new ImportWriter(session, Partitioner.MURMUR2, null, threadCount);
         long startNanos = System.nanoTime();
@@ -54,8 +54,8 @@ public record GeneratedImport(Workload workload, long firstIndex, long idCount, 
                 }
                 byte[] merchant = source.getMerchantId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
                 byte[] paymentId = source.getPaymentId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
-                long stampMs = firstStampMs + (long) (STAMP_SPAN.toMillis() * ((double) index / idCount));
-                writer.selectBatch(merchant, null).addId(merchant, paymentId, stampMs);
+                long timestampMs = firstTimestampMs + (long) (TIMESTAMP_SPAN.toMillis() * ((double) index / idCount));
+                writer.selectBatch(merchant, null).addId(merchant, paymentId, timestampMs);
             }
         } catch (InvalidRowException e) {
             throw new IllegalStateException("a generated row has no partition field", e);

@@ -59,8 +59,8 @@ final class RowDecoder {
         }
         if (row.containsKey(Field.PAYMENT_ID)) {
             byte[] paymentId = decodeId(row, Field.PAYMENT_ID);
-            long stampMs = decodeStampMs(row);
-            router.selectBatch(merchant, partition).addId(merchant, paymentId, stampMs);
+            long timestampMs = decodeTimestampMs(row);
+            router.selectBatch(merchant, partition).addId(merchant, paymentId, timestampMs);
             idCount++;
         } else {
             byte[] currency =
@@ -86,20 +86,21 @@ final class RowDecoder {
         return row.containsKey(Field.PARTITION) && !isForeign ? decodeInteger(row, Field.PARTITION, 0) : null;
     }
 
-    private long decodeStampMs(Map<Field, String> row) throws InvalidRowException {
+    private long decodeTimestampMs(Map<Field, String> row) throws InvalidRowException {
         if (row.containsKey(Field.TIMESTAMP) == row.containsKey(Field.TIMESTAMP_MS)) {
             throw new InvalidRowException("expected exactly one of " + Field.TIMESTAMP + " and " + Field.TIMESTAMP_MS);
         }
         Field field = row.containsKey(Field.TIMESTAMP) ? Field.TIMESTAMP : Field.TIMESTAMP_MS;
-        long stampMs = field == Field.TIMESTAMP ? decodeDateTime(row) : decodeInteger(row, field, 0);
-        if ((stampMs < MIN_TIMESTAMP_MS || stampMs > maxTimestampMs) && !row.containsKey(Field.EXPORT_VERSION)) {
+        long timestampMs = field == Field.TIMESTAMP ? decodeDateTime(row) : decodeInteger(row, field, 0);
+        if ((timestampMs < MIN_TIMESTAMP_MS || timestampMs > maxTimestampMs)
+                && !row.containsKey(Field.EXPORT_VERSION)) {
             throw createError(
                     row,
                     field,
                     (field == Field.TIMESTAMP ? "a time" : "milliseconds since 1970,")
                             + " between 1973 and one hour from now");
         }
-        return stampMs;
+        return timestampMs;
     }
 
     private static long decodeDateTime(Map<Field, String> row) throws InvalidRowException {

@@ -93,7 +93,7 @@ final class LogObserver implements SimulatedCluster.Listener {
         if (value instanceof ControlRecord.Claim claim) {
             history.addSession(claim.sessionId());
         }
-        if (!(value instanceof ControlRecord.Beacon)) {
+        if (!(value instanceof ControlRecord.LeaderHeartbeatRecord)) {
             String key = new String(record.key(), StandardCharsets.UTF_8);
             environment.recorder().record(new Event.ControlAppended(record.offset(), key, value));
         }

@@ -32,7 +32,7 @@ final class ProcessObserver implements WorkerListener {
     private Runnable trigger = () -> {};
     private String wipeReason = "";
     private boolean hasHadDiskFault;
-    private long beaconOffset = -1;
+    private long leaderHeartbeatOffset = -1;
 
     ProcessObserver(String workerName, StateDisk disk, Environment environment) {
         this.workerName = workerName;
@@ -86,26 +86,27 @@ final class ProcessObserver implements WorkerListener {
                             .note("claim renewed", getCopy(claim.partition()).toString());
                 }
                 trigger.run();
-            } else if (value instanceof ControlRecord.Beacon) {
+            } else if (value instanceof ControlRecord.LeaderHeartbeatRecord) {
                 noteOtherCoordinator(offset);
             }
         }
     }
 
-    /** Counts a beacon of another worker between two of this one. */
+    /** Counts a leader heartbeat of another worker between two of this one. */
     private void noteOtherCoordinator(long offset) {
-        if (beaconOffset >= 0
+        if (leaderHeartbeatOffset >= 0
                 && environment
                         .cluster()
                         .getPartition(environment.getTopics().getControl())
-                        .readCommitted(beaconOffset + 1)
+                        .readCommitted(leaderHeartbeatOffset + 1)
                         .stream()
                         .anyMatch(other -> other.offset() < offset
                                 && other.value() != null
-                                && ControlCodec.decodeValue(other.value()) instanceof ControlRecord.Beacon)) {
+                                && ControlCodec.decodeValue(other.value())
+                                        instanceof ControlRecord.LeaderHeartbeatRecord)) {
             environment.recorder().note("two coordinators", workerName);
         }
-        beaconOffset = offset;
+        leaderHeartbeatOffset = offset;
     }
 
     @Override

@@ -53,7 +53,7 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void replacesCoordinatorAndFirstDeputyAsFastAsAnyWorker(int seed) {
+    void replacesCoordinatorAndFirstBackupCoordinatorAsFastAsAnyWorker(int seed) {
         ModelApplication application = ModelApplication.start(seed, 24, 6, 2);
         List<ModelWorker> succession = application.listSuccession();
 
@@ -102,16 +102,16 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void lateBeaconDoesNotReinstateFormerCoordinator(int seed) {
+    void lateLeaderHeartbeatDoesNotReinstateFormerCoordinator(int seed) {
         ModelApplication application = ModelApplication.start(seed, 24, 6, 1);
         ModelWorker former = application.listSuccession().get(0);
-        ControlRecord.Beacon lateBeacon = application.lastBeacon;
+        ControlRecord.LeaderHeartbeatRecord lateLeaderHeartbeat = application.lastLeaderHeartbeat;
         former.setPaused(true);
         application.scheduler.runFor(5_000);
         ModelWorker successor = application.listSuccession().get(0);
         former.setPaused(false);
 
-        var unused = former.writer.append(lateBeacon);
+        var unused = former.writer.append(lateLeaderHeartbeat);
         application.scheduler.runFor(5_000);
 
         assertThat(application.listSuccession().get(0)).isSameAs(successor).isNotSameAs(former);
@@ -188,7 +188,7 @@ class FailoverTest {
 
         assertThat(application.waitUntilRunning()).isLessThan(1_600);
         application.scheduler.runFor(20_000);
-        assertThat(application.beaconAuthors).hasSize(1);
+        assertThat(application.leaderHeartbeatAuthors).hasSize(1);
         assertThat(application.ownerChangeCount).isEqualTo(24);
     }
 
@@ -205,7 +205,7 @@ class FailoverTest {
         application.scheduler.schedule(2_700, () -> coordinator.setPaused(false));
 
         assertThat(application.waitUntilRunning()).isLessThan(3_200);
-        assertThat(application.beaconAuthors).hasSize(1);
+        assertThat(application.leaderHeartbeatAuthors).hasSize(1);
         assertThat(application.ownerChangeCount).isEqualTo(24);
     }
 

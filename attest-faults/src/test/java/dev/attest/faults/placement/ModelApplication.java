@@ -40,9 +40,9 @@ final class ModelApplication {
     final int taskCount;
     final double[] rates;
     final Set<Integer> startedPartitions = new HashSet<>();
-    final Set<WorkerId> beaconAuthors = new HashSet<>();
+    final Set<WorkerId> leaderHeartbeatAuthors = new HashSet<>();
     final Placement[] placements;
-    ControlRecord.Beacon lastBeacon;
+    ControlRecord.LeaderHeartbeatRecord lastLeaderHeartbeat;
     int ownerChangeCount;
     int placementCount;
     int fenceCount;
@@ -145,10 +145,10 @@ final class ModelApplication {
             placements[placement.partition()] = placement;
         } else if (record instanceof ControlRecord.Endpoint endpoint) {
             endpointStatuses.add(endpoint.status());
-        } else if (record instanceof ControlRecord.Beacon beacon) {
-            lastBeacon = beacon;
-            succession = LeaderHeartbeat.decode(beacon).succession();
-            beaconAuthors.add(succession.get(0));
+        } else if (record instanceof ControlRecord.LeaderHeartbeatRecord leaderHeartbeat) {
+            lastLeaderHeartbeat = leaderHeartbeat;
+            succession = LeaderHeartbeat.decode(leaderHeartbeat).succession();
+            leaderHeartbeatAuthors.add(succession.get(0));
         }
     }
 
@@ -156,7 +156,7 @@ final class ModelApplication {
         ownerChangeCount = 0;
         placementCount = 0;
         fenceCount = 0;
-        beaconAuthors.clear();
+        leaderHeartbeatAuthors.clear();
         endpointStatuses.clear();
         heartbeatCount = 0;
         restoreCount = 0;
@@ -204,7 +204,7 @@ final class ModelApplication {
         return workers.values().stream().filter(ModelWorker::isAlive).toList();
     }
 
-    /** Returns the coordinator, then the deputies. */
+    /** Returns the coordinator, then the backup coordinators. */
     List<ModelWorker> listSuccession() {
         return succession.stream().map(workers::get).toList();
     }

@@ -270,7 +270,7 @@ class CheckpointTransferTest {
             sourceDisk.writeFile(file, original);
         }
         assertThat(refusals)
-                .anyMatch(message -> message.contains("contradicts the index, filter or maxStamp"))
+                .anyMatch(message -> message.contains("contradicts the index, filter or maxTimestamp"))
                 .anyMatch(message -> message.contains("contradicts the key order, index or filter"))
                 .anyMatch(message -> message.contains("entries with digest"));
     }

@@ -24,7 +24,7 @@ final class ModelState {
     private final Map<String, TreeMap<String, String>> entries = new TreeMap<>();
 
     /** Includes expired members, so that their absence is checked too. */
-    final TreeMap<String, Long> stamps = new TreeMap<>();
+    final TreeMap<String, Long> timestamps = new TreeMap<>();
 
     long timeSeconds;
 
@@ -45,13 +45,13 @@ final class ModelState {
     }
 
     boolean contains(String member) {
-        return stamps.containsKey(member) && stamps.get(member) >= timeSeconds - WINDOW_SECONDS;
+        return timestamps.containsKey(member) && timestamps.get(member) >= timeSeconds - WINDOW_SECONDS;
     }
 
     ModelState copy() {
         ModelState copy = new ModelState();
         entries.forEach((name, map) -> copy.getEntries(name).putAll(map));
-        copy.stamps.putAll(stamps);
+        copy.timestamps.putAll(timestamps);
         copy.timeSeconds = timeSeconds;
         return copy;
     }
@@ -71,7 +71,7 @@ final class ModelState {
     void assertMatches(StateReader reader) {
         KEY_VALUE_NAMES.forEach(name -> assertScanMatches(reader, name, "", null, Integer.MAX_VALUE));
         WindowedSetReader set = reader.getWindowedSet(SET_NAME);
-        assertThat(stamps.keySet().stream()
+        assertThat(timestamps.keySet().stream()
                         .filter(member ->
                                 set.contains(getSetKey(member), encode(member), timeSeconds) != contains(member)))
                 .as("members with a wrong answer")

@@ -150,7 +150,7 @@ class ParserFuzzTest {
                 }
                 process.runMaintenance(2);
                 process.runMaintenance(2);
-                state.stamps.keySet().stream()
+                state.timestamps.keySet().stream()
                         .filter(state::contains)
                         .forEach(member -> reader.getWindowedSet(ModelState.SET_NAME)
                                 .contains(ModelState.getSetKey(member), ModelState.encode(member), state.timeSeconds));

@@ -141,7 +141,7 @@ final class RandomWorkload {
         assertThat(isDuplicate).as(member).isEqualTo(current.contains(member));
         if (!isDuplicate) {
             set.add(ModelState.getSetKey(member), ModelState.encode(member), current.timeSeconds);
-            current.stamps.put(member, current.timeSeconds);
+            current.timestamps.put(member, current.timeSeconds);
         }
     }
 

@@ -20,8 +20,8 @@ public final class PaymentModel {
     private final PartitioningModel partitioning;
     private final BiPredicate<String, String> isPreloaded;
     private final Function<String, @Nullable OpeningTotal> openingTotals;
-    /** From (merchant, payment ID) to the stamp in seconds plus 1. */
-    private final FingerprintMap stamps = new FingerprintMap();
+    /** From (merchant, payment ID) to the timestamp in seconds plus 1. */
+    private final FingerprintMap timestamps = new FingerprintMap();
     /** From (merchant, currency) to the index in {@link #totals} of its total, which its count follows. */
     private final FingerprintMap totalIndexes = new FingerprintMap();
     /** Indexes 0 and 1 stay zero, for pairs without a payment. */
@@ -63,9 +63,9 @@ public final class PaymentModel {
                     ? new Result(HALT, "", "", 0, 0, input.partition(), input.offset())
                     : Result.createRejection(input.partition(), input.offset());
         }
-        long newStamp = streamTimeMs / 1000 + 1;
-        long oldStamp = stamps.select(payment.merchantId(), payment.paymentId());
-        boolean isDuplicate = (oldStamp != 0 && newStamp - oldStamp <= windowSeconds)
+        long newTimestamp = streamTimeMs / 1000 + 1;
+        long oldTimestamp = timestamps.select(payment.merchantId(), payment.paymentId());
+        boolean isDuplicate = (oldTimestamp != 0 && newTimestamp - oldTimestamp <= windowSeconds)
                 || isPreloaded.test(payment.merchantId(), payment.paymentId());
         if (!isDuplicate) {
             long total;
@@ -77,7 +77,7 @@ public final class PaymentModel {
             totalIndex = totalIndex == 0 ? allocateTotal() : totalIndex;
             totals[totalIndex] = total;
             totals[totalIndex + 1]++;
-            stamps.setSelected(isTimestampValid ? newStamp : Math.max(newStamp, nowMs / 1000 + 1));
+            timestamps.setSelected(isTimestampValid ? newTimestamp : Math.max(newTimestamp, nowMs / 1000 + 1));
             if (!hasTotal) {
                 partitioning.addMerchant(input.key());
             }

@@ -39,7 +39,7 @@ class PaymentModelTest {
     }
 
     @Test
-    void stampsWithStreamTimeAndIgnoresFarFutureTimestamps() {
+    void timestampsWithStreamTimeAndIgnoresFarFutureTimestamps() {
         applyPayment(50_000, "a", 1);
         applyPayment(0, "late", 1);
         applyPayment(3_600_001, "future", 1);
@@ -48,7 +48,7 @@ class PaymentModelTest {
 
     @ParameterizedTest
     @ValueSource(longs = {-1, 1_900_000_000_000L})
-    void stampsWithTheClockIfTheTimestampIsInvalid(long invalidTimestampMs) {
+    void timestampsWithTheClockIfTheTimestampIsInvalid(long invalidTimestampMs) {
         long nowMs = 1_800_000_000_000L;
         assertThat(Stream.of(invalidTimestampMs, nowMs + 10_000, nowMs + 11_000)
                         .map(timestampMs -> model.apply(

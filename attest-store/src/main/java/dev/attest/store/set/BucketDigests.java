@@ -45,20 +45,20 @@ final class BucketDigests {
         return layout;
     }
 
-    void addEntry(long hash, long stamp) {
-        addTerm(PairHasher.getDigestTerm(hash, stamp), stamp);
+    void addEntry(long hash, long timestamp) {
+        addTerm(PairHasher.getDigestTerm(hash, timestamp), timestamp);
     }
 
     /** Adds an entry whose digest term is known. */
-    void addTerm(long digestTerm, long stamp) {
-        if (stamp >= layout.floor()) {
-            addToBucket(stamp >> layout.widthBits(), 1, digestTerm);
+    void addTerm(long digestTerm, long timestamp) {
+        if (timestamp >= layout.floor()) {
+            addToBucket(timestamp >> layout.widthBits(), 1, digestTerm);
         }
     }
 
     void addLog(EntryLog log) {
         for (int offset = 0; offset < log.getLength(); offset = log.getNextOffset(offset)) {
-            addEntry(log.computeHash(offset), log.getStamp(offset));
+            addEntry(log.computeHash(offset), log.getTimestamp(offset));
         }
     }
 
@@ -73,7 +73,7 @@ final class BucketDigests {
      * Returns the count of the entries that {@code current}, this layout or a later one, retains, and a digest that
      * depends on each of its buckets. The results for disjoint entries add up.
      */
-    Tally combineBuckets(BucketLayout current) {
+    DigestSummary combineBuckets(BucketLayout current) {
         long count = 0;
         long digest = 0;
         for (int position = findFirstPosition(current); position < length; position += STRIDE) {
@@ -81,7 +81,7 @@ final class BucketDigests {
             count += values[position + 1];
             digest += weight * (values[position + 2] + weight * values[position + 1]);
         }
-        return new Tally(count, digest);
+        return new DigestSummary(count, digest);
     }
 
     private int findFirstPosition(BucketLayout current) {
@@ -93,7 +93,7 @@ final class BucketDigests {
     }
 
     private void addToBucket(long index, long count, long digest) {
-        // A run's entries have stamps in random order, and its buckets usually have no gaps.
+        // A run's entries have timestamps in random order, and its buckets usually have no gaps.
         long densePosition = (index - values[0]) * STRIDE;
         if (densePosition >= 0 && densePosition < length && values[(int) densePosition] == index) {
             lastPosition = (int) densePosition;

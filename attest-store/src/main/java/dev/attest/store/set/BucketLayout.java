@@ -1,11 +1,11 @@
 package dev.attest.store.set;
 
 /**
- * How a set of format version 2 divides stamps into buckets. Entries leave a copy only with their whole bucket, so all
+ * How a set of format version 2 divides timestamps into buckets. Entries leave a copy only with their whole bucket, so all
  * copies hold the same entries from {@code floor} on, whenever they merged. Neither value ever decreases.
  *
- * @param widthBits a bucket's index is {@code stamp >> widthBits}
- * @param floor the lowest stamp that is retained; at most the expiry floor
+ * @param widthBits a bucket's index is {@code timestamp >> widthBits}
+ * @param floor the lowest timestamp that is retained; at most the expiry floor
  */
 record BucketLayout(int widthBits, long floor) {
     static final int MAX_WIDTH_BITS = 46;

@@ -15,7 +15,7 @@ import java.util.List;
  * (journal/combined-filter.md). A block covers a range of hashes, and holds the filter lines of that range from each
  * <em>column</em>, which is one run's filter.
  *
- * <p>A run is <em>covered</em> by the columns whose tallies sum to its own, so a merge of covered runs is covered unless it
+ * <p>A run is <em>covered</em> by the columns whose digest summaries sum to its own, so a merge of covered runs is covered unless it
  * drops an entry. Only the store's thread changes the coverage, and never during a lookup.
  */
 final class CombinedFilter {
@@ -31,7 +31,7 @@ final class CombinedFilter {
     /** Starts the manifest's entry, where that of a run has its count of entries. */
     private static final byte ENTRY_MARKER = 0;
 
-    private record Column(Tally tally, int lineCount) {
+    private record Column(DigestSummary digestSummary, int lineCount) {
         int getFirstLine(int blockIndex, int blockCount) {
             return (int) ((long) blockIndex * lineCount / blockCount);
         }
@@ -63,7 +63,8 @@ final class CombinedFilter {
     /** Writes the file for {@code runs}, from their filters on disk. */
     static CombinedFilter combineFilters(List<Run> runs, JobContext context) {
         List<Column> columns = runs.stream()
-                .map(run -> new Column(run.getLayout().tally(), run.getLayout().filterLineCount()))
+                .map(run -> new Column(
+                        run.getLayout().digestSummary(), run.getLayout().filterLineCount()))
                 .toList();
         List<LineReader> readers = runs.stream().map(LineReader::new).toList();
         int blockCount = computeBlockCount(columns);
@@ -97,7 +98,7 @@ final class CombinedFilter {
         List<Column> columns = new ArrayList<>();
         for (int count = input.readVarIntAtMost(MAX_COLUMN_COUNT); count > 0; count--) {
             columns.add(new Column(
-                    Tally.readFrom(input), input.readVarIntAtMost(Integer.MAX_VALUE / BloomFilter.LINE_BYTES)));
+                    DigestSummary.readFrom(input), input.readVarIntAtMost(Integer.MAX_VALUE / BloomFilter.LINE_BYTES)));
         }
         file.verifyLabel(label -> writeColumns(columns, label));
         CombinedFilter filter = new CombinedFilter(file, columns);
@@ -108,7 +109,8 @@ final class CombinedFilter {
         for (Run run : runs) {
             int mask = input.readVarIntAtMost((1 << columns.size()) - 1);
             if (mask != 0) {
-                filter.sumTallies(mask).verifyEquals(run.getLayout().tally(), "combined filter " + name);
+                filter.sumDigestSummaries(mask)
+                        .verifyEquals(run.getLayout().digestSummary(), "combined filter " + name);
                 filter.columnMasks.put(run, mask);
             }
         }
@@ -127,7 +129,7 @@ final class CombinedFilter {
 
     /** Returns the entries of all columns, including those that cover no run any more. */
     long getEntryCount() {
-        return sumTallies(-1).count();
+        return sumDigestSummaries(-1).count();
     }
 
     /** Returns 0 if {@code run} is not covered. */
@@ -147,7 +149,7 @@ final class CombinedFilter {
 
     /** Covers {@code run} if it has exactly the entries of the columns in {@code mask}. */
     void offerRun(Run run, int mask) {
-        if (sumTallies(mask).equals(run.getLayout().tally())) {
+        if (sumDigestSummaries(mask).equals(run.getLayout().digestSummary())) {
             columnMasks.put(run, mask);
         }
     }
@@ -172,10 +174,10 @@ final class CombinedFilter {
         return mask;
     }
 
-    private Tally sumTallies(int mask) {
-        Tally sum = Tally.ZERO;
+    private DigestSummary sumDigestSummaries(int mask) {
+        DigestSummary sum = DigestSummary.ZERO;
         for (int index = 0; index < columns.size(); index++) {
-            sum = (mask & (1 << index)) == 0 ? sum : sum.plus(columns.get(index).tally());
+            sum = (mask & (1 << index)) == 0 ? sum : sum.plus(columns.get(index).digestSummary());
         }
         return sum;
     }
@@ -183,7 +185,7 @@ final class CombinedFilter {
     private static void writeColumns(List<Column> columns, ByteWriter output) {
         output.writeVarLong(columns.size());
         for (Column column : columns) {
-            column.tally().writeTo(output);
+            column.digestSummary().writeTo(output);
             output.writeVarLong(column.lineCount());
         }
     }

@@ -5,39 +5,39 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.Bytes;
 
 /**
- * The encoding of the entries of one run. The header has as few bytes as the run's keys and stamps need: typically 4.
+ * The encoding of the entries of one run. The header has as few bytes as the run's keys and timestamps need: typically 4.
  *
  * <pre>
  * data block: end of the entries (2 bytes), entries, padding
  * entry:      header, member length (varint, for a raw member), packed member,
  *             key length (varint) and key, if the key reference is 0
- * header:     from the lowest bit: kind (2 bits), key code plus 1 or else 0 (keyBits), stamp minus minStamp
+ * header:     from the lowest bit: kind (2 bits), key code plus 1 or else 0 (keyBits), timestamp minus minTimestamp
  * </pre>
  */
-record EntryFormat(long minStamp, int keyBits, int headerBytes) {
+record EntryFormat(long minTimestamp, int keyBits, int headerBytes) {
     static final int MAX_KEY_BITS = 16;
     static final int BLOCK_HEADER_BYTES = 2;
     /** Headers are accessed as 8 bytes, so a block's array needs this much after the payload. */
     static final int PADDING_BYTES = 8;
 
-    static EntryFormat forRange(long minStamp, long maxStamp, int keyBits) {
-        int stampBits = Long.SIZE - Long.numberOfLeadingZeros(maxStamp - minStamp);
-        return new EntryFormat(minStamp, keyBits, (Members.KIND_BITS + keyBits + stampBits + 7) / 8);
+    static EntryFormat forRange(long minTimestamp, long maxTimestamp, int keyBits) {
+        int timestampBits = Long.SIZE - Long.numberOfLeadingZeros(maxTimestamp - minTimestamp);
+        return new EntryFormat(minTimestamp, keyBits, (Members.KIND_BITS + keyBits + timestampBits + 7) / 8);
     }
 
-    long encodeHeader(int shape, int keyCode, long stamp) {
-        return ((stamp - minStamp) << keyBits | (keyCode + 1)) << Members.KIND_BITS | Members.getKind(shape);
+    long encodeHeader(int shape, int keyCode, long timestamp) {
+        return ((timestamp - minTimestamp) << keyBits | (keyCode + 1)) << Members.KIND_BITS | Members.getKind(shape);
     }
 
     long readHeader(byte[] array, int offset) {
         return Bytes.getLong(array, offset) & -1L >>> (Long.SIZE - 8 * headerBytes);
     }
 
-    long getStamp(long header) {
-        return minStamp + (header >>> (Members.KIND_BITS + keyBits));
+    long getTimestamp(long header) {
+        return minTimestamp + (header >>> (Members.KIND_BITS + keyBits));
     }
 
-    long clearStamp(long header) {
+    long clearTimestamp(long header) {
         return header & ((1L << (Members.KIND_BITS + keyBits)) - 1);
     }
 

@@ -8,7 +8,7 @@ import dev.attest.store.io.Bytes;
  * appended to.
  *
  * <pre>
- * entry: stamp &lt;&lt; 16 | shape (8 bytes), key code (4), hash prefix (4), packed member
+ * entry: timestamp &lt;&lt; 16 | shape (8 bytes), key code (4), hash prefix (4), packed member
  * </pre>
  */
 final class EntryLog {
@@ -21,8 +21,8 @@ final class EntryLog {
     private int length;
     private int entryCount;
     private long digest;
-    private long minStamp = SetState.MAX_STAMP;
-    private long maxStamp = SetState.NO_STAMP;
+    private long minTimestamp = SetState.MAX_TIMESTAMP;
+    private long maxTimestamp = SetState.NO_TIMESTAMP;
 
     EntryLog(PairHasher hasher) {
         this(hasher, new KeyDictionary(), 0);
@@ -41,19 +41,19 @@ final class EntryLog {
     }
 
     /** Appends an entry and returns its offset. */
-    int appendEntry(long hash, long stamp, int keyCode, int shape, byte[] member, int memberOffset) {
+    int appendEntry(long hash, long timestamp, int keyCode, int shape, byte[] member, int memberOffset) {
         int offset = length;
         length = Math.addExact(offset, HEADER_BYTES + Members.getLength(shape));
         if (length > array.length) {
             growArray(offset);
         }
-        Bytes.putLong(array, offset, stamp << 16 | shape);
+        Bytes.putLong(array, offset, timestamp << 16 | shape);
         Bytes.putLong(array, offset + 8, (long) PairHasher.getPrefix(hash) << 32 | keyCode);
         Members.copy(shape, member, memberOffset, array, offset + HEADER_BYTES);
         entryCount++;
-        digest += PairHasher.getDigestTerm(hash, stamp);
-        minStamp = Math.min(minStamp, stamp);
-        maxStamp = Math.max(maxStamp, stamp);
+        digest += PairHasher.getDigestTerm(hash, timestamp);
+        minTimestamp = Math.min(minTimestamp, timestamp);
+        maxTimestamp = Math.max(maxTimestamp, timestamp);
         return offset;
     }
 
@@ -93,24 +93,24 @@ final class EntryLog {
         return entryCount;
     }
 
-    Tally getTally() {
-        return new Tally(entryCount, digest);
+    DigestSummary getDigestSummary() {
+        return new DigestSummary(entryCount, digest);
     }
 
-    long getMinStamp() {
-        return minStamp;
+    long getMinTimestamp() {
+        return minTimestamp;
     }
 
-    long getMaxStamp() {
-        return maxStamp;
+    long getMaxTimestamp() {
+        return maxTimestamp;
     }
 
     long getUsedBytes() {
         return length + keys.getUsedBytes();
     }
 
-    long getStamp(int offset) {
-        return getStamp(array, offset);
+    long getTimestamp(int offset) {
+        return getTimestamp(array, offset);
     }
 
     int getShape(int offset) {
@@ -121,7 +121,7 @@ final class EntryLog {
         return getKeyCode(array, offset);
     }
 
-    static long getStamp(byte[] entries, int offset) {
+    static long getTimestamp(byte[] entries, int offset) {
         return Bytes.getLong(entries, offset) >>> 16;
     }
 

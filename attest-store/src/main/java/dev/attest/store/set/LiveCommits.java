@@ -8,12 +8,12 @@ import java.util.ArrayDeque;
 
 /**
  * Finds the oldest commit that has a live entry, to within a 64th of the window. Each mark is a commit and the highest
- * stamp from there up to the next mark; those stamps ascend.
+ * timestamp from there up to the next mark; those timestamps ascend.
  */
 final class LiveCommits {
     private static final int MARKS_PER_WINDOW = 64;
 
-    private record Mark(RebuildStart commit, long maxStamp) {}
+    private record Mark(RebuildStart commit, long maxTimestamp) {}
 
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
@@ -30,7 +30,7 @@ final class LiveCommits {
         for (Mark mark : marks) {
             output.writeVarLong(mark.commit().sequence());
             output.writeVarLong(mark.commit().offset());
-            output.writeVarLong(mark.maxStamp());
+            output.writeVarLong(mark.maxTimestamp());
         }
     }
 
@@ -40,24 +40,24 @@ final class LiveCommits {
         return result;
     }
 
-    /** Records an applied commit whose entries have stamps up to {@code maxStamp}. */
-    void addCommit(TableCommit commit, long maxStamp, SetState state) {
-        while (!marks.isEmpty() && marks.getFirst().maxStamp() < state.getRetentionFloor()) {
+    /** Records an applied commit whose entries have timestamps up to {@code maxTimestamp}. */
+    void addCommit(TableCommit commit, long maxTimestamp, SetState state) {
+        while (!marks.isEmpty() && marks.getFirst().maxTimestamp() < state.getRetentionFloor()) {
             marks.removeFirst();
         }
         Mark last = marks.peekLast();
-        if (maxStamp < state.getRetentionFloor() || (last != null && maxStamp <= last.maxStamp())) {
+        if (maxTimestamp < state.getRetentionFloor() || (last != null && maxTimestamp <= last.maxTimestamp())) {
             return;
         }
         long markSeconds = state.windowSeconds() / MARKS_PER_WINDOW + 1;
-        boolean extendsLast = last != null && maxStamp / markSeconds == last.maxStamp() / markSeconds;
-        marks.add(new Mark(extendsLast ? marks.removeLast().commit() : commit.asRebuildStart(), maxStamp));
+        boolean extendsLast = last != null && maxTimestamp / markSeconds == last.maxTimestamp() / markSeconds;
+        marks.add(new Mark(extendsLast ? marks.removeLast().commit() : commit.asRebuildStart(), maxTimestamp));
     }
 
-    /** Returns a commit at or before every commit with a stamp of at least {@code expiryFloor}, or else {@code next}. */
+    /** Returns a commit at or before every commit with a timestamp of at least {@code expiryFloor}, or else {@code next}. */
     RebuildStart findRebuildStart(long expiryFloor, TableCommit next) {
         for (Mark mark : marks) {
-            if (mark.maxStamp() >= expiryFloor) {
+            if (mark.maxTimestamp() >= expiryFloor) {
                 return mark.commit();
             }
         }

@@ -11,7 +11,7 @@ import java.util.Arrays;
 public final class LiveMembers {
     /** Receives entries. */
     public interface Visitor {
-        void visitMember(byte[] key, byte[] member, long stampSeconds);
+        void visitMember(byte[] key, byte[] member, long timestampSeconds);
     }
 
     private LiveMembers() {}
@@ -30,16 +30,16 @@ public final class LiveMembers {
         }
     }
 
-    private static void visitEntries(EntryLog entries, long minStamp, Visitor visitor) {
+    private static void visitEntries(EntryLog entries, long minTimestamp, Visitor visitor) {
         KeyDictionary keys = entries.getKeys();
         for (int offset = 0; offset < entries.getLength(); offset = entries.getNextOffset(offset)) {
-            if (entries.getStamp(offset) >= minStamp) {
+            if (entries.getTimestamp(offset) >= minTimestamp) {
                 int code = entries.getKeyCode(offset);
                 visitor.visitMember(
                         Arrays.copyOfRange(
                                 keys.getArray(), keys.getOffset(code), keys.getOffset(code) + keys.getLength(code)),
                         Members.unpack(entries.getShape(offset), entries.getArray(), EntryLog.getMemberOffset(offset)),
-                        entries.getStamp(offset));
+                        entries.getTimestamp(offset));
             }
         }
     }

@@ -20,14 +20,14 @@ final class LogFlusher {
         outputCodes = RunWriter.createCodeMap(keys);
     }
 
-    /** {@code log} must have a stamp of at least {@code expiryFloor}. */
+    /** {@code log} must have a timestamp of at least {@code expiryFloor}. */
     static Run flushLog(
             EntryLog log, long expiryFloor, @Nullable BucketDigests digests, MemoryAccount memory, JobContext context) {
         RunWriter writer = new RunWriter(
                 context.createFile(),
-                Math.max(expiryFloor, log.getMinStamp()),
-                log.getMaxStamp(),
-                log.getTally(),
+                Math.max(expiryFloor, log.getMinTimestamp()),
+                log.getMaxTimestamp(),
+                log.getDigestSummary(),
                 log.getKeys().getKeyCount(),
                 FilterBuilder.forUnsortedHashes(log.getEntryCount(), memory));
         LogFlusher flusher = new LogFlusher(log, writer, expiryFloor);
@@ -43,17 +43,17 @@ final class LogFlusher {
     private void writeEntries(byte[] entries, long[] order, int entryCount) {
         for (int index = 0; index < entryCount; index++) {
             int offset = (int) order[index];
-            long stamp = EntryLog.getStamp(entries, offset);
-            if (stamp >= expiryFloor) {
+            long timestamp = EntryLog.getTimestamp(entries, offset);
+            if (timestamp >= expiryFloor) {
                 writer.writeEntry(
                         (int) (order[index] >>> Integer.SIZE),
-                        stamp,
+                        timestamp,
                         writer.mapKeyCode(keys, EntryLog.getKeyCode(entries, offset), outputCodes),
                         EntryLog.getShape(entries, offset),
                         entries,
                         EntryLog.getMemberOffset(offset));
             } else {
-                writer.subtractEntry(EntryLog.computeHash(entries, offset, keys, hasher), stamp);
+                writer.subtractEntry(EntryLog.computeHash(entries, offset, keys, hasher), timestamp);
             }
         }
     }

@@ -34,7 +34,7 @@ final class LogSorter {
     private final long[] hashes;
     private final int[] bucketStarts;
     private int orderSize;
-    private Tally sorted = Tally.ZERO;
+    private DigestSummary sorted = DigestSummary.ZERO;
 
     LogSorter(EntryLog log) {
         this.log = log;
@@ -116,7 +116,7 @@ final class LogSorter {
             nextPartition++;
         }
         if (nextPartition == partitionSizes.length) {
-            sorted.verifyEquals(log.getTally(), "the memtable");
+            sorted.verifyEquals(log.getDigestSummary(), "the memtable");
             return false;
         }
         int start = nextPartition == 0 ? 0 : partitionEnds[nextPartition - 1];
@@ -148,10 +148,10 @@ final class LogSorter {
             long hash = EntryLog.computeHash(array, offset, log.getKeys(), log.getHasher());
             hashes[entry] = hash;
             unsorted[entry] = (long) PairHasher.getPrefix(hash) << Integer.SIZE | offset;
-            digest += PairHasher.getDigestTerm(hash, EntryLog.getStamp(array, offset));
+            digest += PairHasher.getDigestTerm(hash, EntryLog.getTimestamp(array, offset));
             offset += EntryLog.getEntryBytes(array, offset);
         }
-        sorted = sorted.plus(new Tally(orderSize, digest));
+        sorted = sorted.plus(new DigestSummary(orderSize, digest));
     }
 
     private void countBuckets(int shift, int mask) {

@@ -80,13 +80,18 @@ final class Memtable {
     }
 
     /** Adds to the open layer. */
-    void addPair(PairBatch pairs, int index, long stamp) {
+    void addPair(PairBatch pairs, int index, long timestamp) {
         byte[] key = pairs.getKey(index);
         long hash = pairs.getHashes()[index];
         int keyCode = openLayer.getKeys().findOrAddKey(pairs.getKeyHashes()[index], key, 0, key.length);
         int address = getLength();
         openLayer.appendEntry(
-                hash, stamp, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
+                hash,
+                timestamp,
+                keyCode,
+                pairs.getShape(index),
+                pairs.getPackedMembers(),
+                pairs.getMemberOffset(index));
         if (indexedLength == address && isIndexUsable()) {
             insertEntry(getIndexedPrefix(pairs, index), address);
             indexedLength = getLength();
@@ -122,25 +127,26 @@ final class Memtable {
         discardOpenLayer();
     }
 
-    /** Returns the newest stamp of a pair in any layer, or {@link SetState#NO_STAMP}. */
-    long findStamp(PairBatch pairs, int index) {
+    /** Returns the newest timestamp of a pair in any layer, or {@link SetState#NO_TIMESTAMP}. */
+    long findTimestamp(PairBatch pairs, int index) {
         int address = updateIndex() ? findAddress(pairs, index) : ABSENT;
-        return address == ABSENT ? SetState.NO_STAMP : getStamp(address);
+        return address == ABSENT ? SetState.NO_TIMESTAMP : getTimestamp(address);
     }
 
-    /** Returns the newest committed stamp of a pair, or {@link SetState#NO_STAMP}. */
-    long findCommittedStamp(PairBatch pairs, int index) {
+    /** Returns the newest committed timestamp of a pair, or {@link SetState#NO_TIMESTAMP}. */
+    long findCommittedTimestamp(PairBatch pairs, int index) {
         int address = updateIndex() ? findAddress(pairs, index) : ABSENT;
         if (address < log.getLength()) {
-            return address == ABSENT ? SetState.NO_STAMP : log.getStamp(address);
+            return address == ABSENT ? SetState.NO_TIMESTAMP : log.getTimestamp(address);
         }
-        long stamp = SetState.NO_STAMP;
+        long timestamp = SetState.NO_TIMESTAMP;
         if (address <= shadowingAddress) {
             for (int offset = 0; offset < log.getLength(); offset = log.getNextOffset(offset)) {
-                stamp = log.isPair(offset, pairs, index) ? Math.max(stamp, log.getStamp(offset)) : stamp;
+                timestamp =
+                        log.isPair(offset, pairs, index) ? Math.max(timestamp, log.getTimestamp(offset)) : timestamp;
             }
         }
-        return stamp;
+        return timestamp;
     }
 
     /** Loads what looking up and adding the pairs from {@code from} up to {@code to} needs into the CPU cache. */
@@ -157,8 +163,8 @@ final class Memtable {
         }
     }
 
-    /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
-    void findStamps(PairBatch pairs, int from, int to) {
+    /** Raises the timestamps of the pairs from index {@code from} up to {@code to}. */
+    void findTimestamps(PairBatch pairs, int from, int to) {
         if (!updateIndex()) {
             return;
         }
@@ -166,7 +172,7 @@ final class Memtable {
             int end = Math.min(to, start + CHUNK_SIZE);
             loadGroups(pairs.getHashes(), start, end);
             for (int index = start; index < end; index++) {
-                pairs.raiseStamp(index, findStamp(pairs, index));
+                pairs.raiseTimestamp(index, findTimestamp(pairs, index));
             }
         }
     }
@@ -274,7 +280,7 @@ final class Memtable {
         if (!getLayer(address).isSamePair(getOffset(address), getLayer(other), getOffset(other))) {
             return false;
         }
-        if (getStamp(address) > getStamp(other)) {
+        if (getTimestamp(address) > getTimestamp(other)) {
             addresses[slot] = address;
             shadowingAddress = address;
         }
@@ -308,8 +314,8 @@ final class Memtable {
         return offset < 0 ? address : offset < sealedLayer.getLength() ? offset : offset - sealedLayer.getLength();
     }
 
-    private long getStamp(int address) {
-        return getLayer(address).getStamp(getOffset(address));
+    private long getTimestamp(int address) {
+        return getLayer(address).getTimestamp(getOffset(address));
     }
 
     private boolean isIndexUsable() {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Chooses runs to merge. A run belongs to the <em>generation</em>, an eighth of the window, of its highest stamp. An older
- * generation becomes one run, with one filter, and is deleted when that stamp expires. The newest generation is merged by
+ * Chooses runs to merge. A run belongs to the <em>generation</em>, an eighth of the window, of its highest timestamp. An older
+ * generation becomes one run, with one filter, and is deleted when that timestamp expires. The newest generation is merged by
  * size tiers, so the number of runs stays logarithmic however many entries share one stream time.
  *
  * <p>While the filters do not fit the memory, each run adds reads to a lookup, so older generations are merged with each other
@@ -50,20 +50,20 @@ record MergePolicy(int fanIn, long maxEntryCount) {
     /**
      * Returns the inputs of the merge that is due, or none.
      *
-     * @param lastFlushedStamp the highest stamp of the last flush; an import can keep adding to an older generation
+     * @param lastFlushedTimestamp the highest timestamp of the last flush; an import can keep adding to an older generation
      * @param isComplete false during a rebuild, which has no lookups to speed up and so merges as little as possible
      * @param filterShare the memory for the filters of the running tasks, divided by their size
      */
     List<Run> selectRuns(
-            List<Run> runs, SetState state, long lastFlushedStamp, boolean isComplete, double filterShare) {
-        List<Run> inputs = selectWithinGenerations(runs, state.windowSeconds(), lastFlushedStamp, isComplete);
+            List<Run> runs, SetState state, long lastFlushedTimestamp, boolean isComplete, double filterShare) {
+        List<Run> inputs = selectWithinGenerations(runs, state.windowSeconds(), lastFlushedTimestamp, isComplete);
         return inputs.isEmpty() && isComplete
-                ? selectAcrossGenerations(runs, state, lastFlushedStamp, filterShare)
+                ? selectAcrossGenerations(runs, state, lastFlushedTimestamp, filterShare)
                 : inputs;
     }
 
     private List<Run> selectWithinGenerations(
-            List<Run> runs, long windowSeconds, long lastFlushedStamp, boolean isComplete) {
+            List<Run> runs, long windowSeconds, long lastFlushedTimestamp, boolean isComplete) {
         long generationSeconds = getGenerationSeconds(windowSeconds);
         TreeMap<Long, List<Run>> generations = new TreeMap<>();
         List<Run> smallRuns = new ArrayList<>();
@@ -71,7 +71,7 @@ record MergePolicy(int fanIn, long maxEntryCount) {
                 .sorted(Comparator.comparingLong(Run::getEntryCount))
                 .toList()) {
             generations
-                    .computeIfAbsent(run.getLayout().maxStamp() / generationSeconds, unused -> new ArrayList<>())
+                    .computeIfAbsent(run.getLayout().maxTimestamp() / generationSeconds, unused -> new ArrayList<>())
                     .add(run);
             if (run.getEntryCount() < SMALL_RUN_ENTRY_COUNT) {
                 smallRuns.add(run);
@@ -84,7 +84,7 @@ record MergePolicy(int fanIn, long maxEntryCount) {
         for (Map.Entry<Long, List<Run>> generation : generations.entrySet()) {
             boolean isGrowing = !isComplete
                     || generation.getKey().equals(generations.lastKey())
-                    || generation.getKey() == Math.floorDiv(lastFlushedStamp, generationSeconds);
+                    || generation.getKey() == Math.floorDiv(lastFlushedTimestamp, generationSeconds);
             List<Run> inputs = isGrowing
                     ? selectTier(generation.getValue(), minInputCount)
                     : selectGeneration(generation.getValue());
@@ -100,21 +100,21 @@ record MergePolicy(int fanIn, long maxEntryCount) {
      * entries, or none.
      */
     private List<Run> selectAcrossGenerations(
-            List<Run> runs, SetState state, long lastFlushedStamp, double filterShare) {
+            List<Run> runs, SetState state, long lastFlushedTimestamp, double filterShare) {
         long generationSeconds = getGenerationSeconds(state.windowSeconds());
         boolean isShort = filterShare < MIN_FILTER_SHARE;
         if (isShort) {
-            long maxStamp = runs.stream()
-                    .mapToLong(run -> run.getLayout().maxStamp())
+            long maxTimestamp = runs.stream()
+                    .mapToLong(run -> run.getLayout().maxTimestamp())
                     .max()
                     .orElse(0);
             List<Run> finished = runs.stream()
                     .filter(run -> {
-                        long generation = run.getLayout().maxStamp() / generationSeconds;
-                        return generation != maxStamp / generationSeconds
-                                && generation != Math.floorDiv(lastFlushedStamp, generationSeconds);
+                        long generation = run.getLayout().maxTimestamp() / generationSeconds;
+                        return generation != maxTimestamp / generationSeconds
+                                && generation != Math.floorDiv(lastFlushedTimestamp, generationSeconds);
                     })
-                    .sorted(Comparator.comparingLong(run -> -run.getLayout().maxStamp()))
+                    .sorted(Comparator.comparingLong(run -> -run.getLayout().maxTimestamp()))
                     .toList();
             double entryLimit = maxEntryCount / Math.max(filterShare, 1.0 / BloomFilter.WORDS_PER_LINE);
             List<Run> inputs = selectConsecutive(finished, Math.min(MAX_RUN_ENTRY_COUNT, (long) entryLimit));
@@ -122,10 +122,10 @@ record MergePolicy(int fanIn, long maxEntryCount) {
                 return inputs;
             }
         }
-        long minKeptStamp = state.getRetentionFloor() - state.windowSeconds() / (isShort ? 4 : 2);
+        long minKeptTimestamp = state.getRetentionFloor() - state.windowSeconds() / (isShort ? 4 : 2);
         return runs.stream()
                 .filter(run -> run.getEntryCount() >= SMALL_RUN_ENTRY_COUNT
-                        && run.getLayout().minStamp() < minKeptStamp)
+                        && run.getLayout().minTimestamp() < minKeptTimestamp)
                 .limit(1)
                 .toList();
     }
@@ -154,11 +154,11 @@ record MergePolicy(int fanIn, long maxEntryCount) {
      * if the rate stays as it was. Merging an entry costs about as much as four probes.
      */
     private boolean canWaitForGenerationEnd(List<Run> tier, long generationSeconds) {
-        LongSummaryStatistics stamps =
-                tier.stream().mapToLong(run -> run.getLayout().maxStamp()).summaryStatistics();
-        long remainingSeconds = generationSeconds - stamps.getMax() % generationSeconds;
+        LongSummaryStatistics timestamps =
+                tier.stream().mapToLong(run -> run.getLayout().maxTimestamp()).summaryStatistics();
+        long remainingSeconds = generationSeconds - timestamps.getMax() % generationSeconds;
         return tier.size() < Math.min(MAX_INPUT_COUNT, 3 * fanIn)
-                && remainingSeconds < 2 * (stamps.getMax() - stamps.getMin());
+                && remainingSeconds < 2 * (timestamps.getMax() - timestamps.getMin());
     }
 
     /** Returns the smallest group of at least {@code minInputCount} runs whose sizes are similar. */

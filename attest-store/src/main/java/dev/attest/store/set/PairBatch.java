@@ -3,14 +3,14 @@ package dev.attest.store.set;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
-/** Pairs to look up, packed and hashed once, with the newest stamp found so far for each. */
+/** Pairs to look up, packed and hashed once, with the newest timestamp found so far for each. */
 final class PairBatch {
     private final PairHasher hasher;
     private byte[][] keys = {};
     private byte[][] members = {};
     private long[] keyHashes = {};
     private long[] hashes = {};
-    private long[] stamps = {};
+    private long[] timestamps = {};
     private int[] shapes = {};
     private int[] offsets = {};
     private byte[] packedMembers = {};
@@ -106,16 +106,16 @@ final class PairBatch {
         return offsets[index];
     }
 
-    long getStamp(int index) {
-        return stamps[index];
+    long getTimestamp(int index) {
+        return timestamps[index];
     }
 
-    void resetStamps(int from, int to) {
-        Arrays.fill(stamps, from, to, SetState.NO_STAMP);
+    void resetTimestamps(int from, int to) {
+        Arrays.fill(timestamps, from, to, SetState.NO_TIMESTAMP);
     }
 
-    void raiseStamp(int index, long stamp) {
-        stamps[index] = Math.max(stamps[index], stamp);
+    void raiseTimestamp(int index, long timestamp) {
+        timestamps[index] = Math.max(timestamps[index], timestamp);
     }
 
     private void resizeArrays(int capacity) {
@@ -123,7 +123,7 @@ final class PairBatch {
         members = Arrays.copyOf(members, capacity);
         keyHashes = Arrays.copyOf(keyHashes, capacity);
         hashes = Arrays.copyOf(hashes, capacity);
-        stamps = Arrays.copyOf(stamps, capacity);
+        timestamps = Arrays.copyOf(timestamps, capacity);
         shapes = Arrays.copyOf(shapes, capacity);
         offsets = Arrays.copyOf(offsets, capacity);
     }

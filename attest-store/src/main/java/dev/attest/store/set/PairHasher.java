@@ -34,9 +34,9 @@ record PairHasher(long mask) {
         return (int) (hash >>> 33);
     }
 
-    /** Returns the term that an entry adds to a digest. It is not linear, so exchanged keys or stamps change the sum. */
-    static long getDigestTerm(long hash, long stamp) {
-        long term = hash + (stamp + 1) * GOLDEN_RATIO;
+    /** Returns the term that an entry adds to a digest. It is not linear, so exchanged keys or timestamps change the sum. */
+    static long getDigestTerm(long hash, long timestamp) {
+        long term = hash + (timestamp + 1) * GOLDEN_RATIO;
         term = (term ^ term >>> 30) * 0xBF58476D1CE4E5B9L;
         term = (term ^ term >>> 27) * 0x94D049BB133111EBL;
         return term ^ term >>> 31;

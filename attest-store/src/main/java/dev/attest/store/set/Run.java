@@ -84,7 +84,7 @@ final class Run {
         BucketDigests scanned = new BucketDigests(buckets);
         for (RunCursor entry = new RunCursor(this, hasher); entry.advance(); ) {
             cancellationCheck.run();
-            scanned.addEntry(entry.hash, entry.stamp);
+            scanned.addEntry(entry.hash, entry.timestamp);
         }
         return scanned;
     }
@@ -102,7 +102,7 @@ final class Run {
     }
 
     long getEntryCount() {
-        return layout.tally().count();
+        return layout.digestSummary().count();
     }
 
     @Nullable
@@ -171,17 +171,17 @@ final class Run {
         }
     }
 
-    /** Returns the newest stamp of a pair, or {@link SetState#NO_STAMP}, by reading the file. */
-    long findStamp(PairBatch pairs, int pairIndex) {
+    /** Returns the newest timestamp of a pair, or {@link SetState#NO_TIMESTAMP}, by reading the file. */
+    long findTimestamp(PairBatch pairs, int pairIndex) {
         byte[] block = BLOCK.get();
         long hash = pairs.getHashes()[pairIndex];
         if (getFilterWordCount() < SUFFICIENT_WORD_COUNT && !BloomFilter.mayContain(file, layout, hash, block)) {
-            return SetState.NO_STAMP;
+            return SetState.NO_TIMESTAMP;
         }
         return searchEntries(pairs, pairIndex);
     }
 
-    /** Like {@link #findStamp}, for a pair that has passed a filter. */
+    /** Like {@link #findTimestamp}, for a pair that has passed a filter. */
     long searchEntries(PairBatch pairs, int pairIndex) {
         byte[] block = BLOCK.get();
         long hash = pairs.getHashes()[pairIndex];
@@ -196,15 +196,15 @@ final class Run {
                     .max()
                     .orElseThrow();
         }
-        long stamp = SetState.NO_STAMP;
+        long timestamp = SetState.NO_TIMESTAMP;
         for (int blockIndex = lastBlock; blockIndex >= 0; blockIndex--) {
-            stamp = Math.max(stamp, searchBlock(blockIndex, block, pairs, pairIndex));
+            timestamp = Math.max(timestamp, searchBlock(blockIndex, block, pairs, pairIndex));
             // Entries with one prefix can span several blocks.
             if (blocks.getFirstPrefix(blockIndex) != prefix) {
                 break;
             }
         }
-        return stamp;
+        return timestamp;
     }
 
     /** Reads the index at the first call. */
@@ -236,7 +236,7 @@ final class Run {
         // Most entries differ in the first byte of the member.
         boolean isEmpty = Members.getLength(expectedShape) == 0;
         byte firstByte = isEmpty ? 0 : pairs.getPackedMembers()[pairs.getMemberOffset(pairIndex)];
-        long stamp = SetState.NO_STAMP;
+        long timestamp = SetState.NO_TIMESTAMP;
         int end = EntryFormat.readBlockEnd(block, 0);
         // Any word is right for a shorter member, which is no UUID.
         long firstWord = Members.getLength(expectedShape) < Long.BYTES
@@ -266,10 +266,10 @@ final class Run {
                 isMatch = isMatch && loadIndex().isDictionaryKey(keyCode, key);
             }
             if (isMatch) {
-                stamp = Math.max(stamp, format.getStamp(header));
+                timestamp = Math.max(timestamp, format.getTimestamp(header));
             }
         }
-        return stamp;
+        return timestamp;
     }
 
     CorruptionException describeMalformedEntry() {

@@ -62,11 +62,11 @@ final class RunAudit {
     private boolean verifyBlock() {
         int blockIndex = entry.getBlockIndex();
         while (entry.getBlockIndex() == blockIndex) {
-            if (!passesFilters(entry.hash) || entry.stamp > layout.maxStamp()) {
+            if (!passesFilters(entry.hash) || entry.timestamp > layout.maxTimestamp()) {
                 throw describeContradiction();
             }
             if (digests != null) {
-                digests.addTerm(entry.digestTerm, entry.stamp);
+                digests.addTerm(entry.digestTerm, entry.timestamp);
             }
             if (!entry.advance()) {
                 return false;
@@ -102,7 +102,7 @@ final class RunAudit {
     }
 
     private CorruptionException describeContradiction() {
-        return new CorruptionException("an entry in block %d of %s contradicts the index, filter or maxStamp"
+        return new CorruptionException("an entry in block %d of %s contradicts the index, filter or maxTimestamp"
                 .formatted(entry.getBlockIndex(), run.getFile().getReference().getFileName()));
     }
 

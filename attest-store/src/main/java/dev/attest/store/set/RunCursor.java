@@ -18,7 +18,7 @@ final class RunCursor {
     final KeyDictionary keys;
     final byte[] array;
     long hash;
-    long stamp;
+    long timestamp;
     long digestTerm;
     int shape;
     int memberOffset;
@@ -55,14 +55,14 @@ final class RunCursor {
     boolean advance() {
         int previousPrefix = PairHasher.getPrefix(hash);
         if (!readEntry()) {
-            new Tally(entryCount, digest).verifyEquals(run.getLayout().tally(), getFileName());
+            new DigestSummary(entryCount, digest).verifyEquals(run.getLayout().digestSummary(), getFileName());
             return false;
         }
         if (PairHasher.getPrefix(hash) < previousPrefix) {
             throw new CorruptionException("entry " + entryCount + " of " + getFileName() + " is out of hash order");
         }
         entryCount++;
-        digestTerm = PairHasher.getDigestTerm(hash, stamp);
+        digestTerm = PairHasher.getDigestTerm(hash, timestamp);
         digest += digestTerm;
         return true;
     }
@@ -101,7 +101,7 @@ final class RunCursor {
             return false;
         }
         long header = format.readHeader(array, offset);
-        stamp = format.getStamp(header);
+        timestamp = format.getTimestamp(header);
         keyCode = format.getKeyCode(header);
         shape = EntryFormat.readShape(header, array, offset + format.headerBytes());
         memberOffset = offset + format.headerBytes() + EntryFormat.getShapeBytes(shape);

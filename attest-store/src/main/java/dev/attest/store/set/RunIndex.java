@@ -112,7 +112,7 @@ final class RunIndex {
     }
 
     private static int getResidentDictionaryBytes(RunLayout layout) {
-        return layout.dictionaryBytes() <= layout.tally().count() / MIN_ENTRIES_PER_DICTIONARY_BYTE
+        return layout.dictionaryBytes() <= layout.digestSummary().count() / MIN_ENTRIES_PER_DICTIONARY_BYTE
                 ? layout.dictionaryBytes()
                 : 0;
     }

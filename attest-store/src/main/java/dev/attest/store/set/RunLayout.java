@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * index:      each data block's first hash prefix (4 bytes), then the dictionary offset of every 32nd key (4)
  * </pre>
  *
- * @param minStamp at or below every stamp
+ * @param minTimestamp at or below every timestamp
  */
 record RunLayout(
-        Tally tally,
-        long minStamp,
-        long maxStamp,
+        DigestSummary digestSummary,
+        long minTimestamp,
+        long maxTimestamp,
         int keyBits,
         int dataBlockCount,
         int filterLineCount,
@@ -31,15 +31,15 @@ record RunLayout(
 
     static RunLayout readFrom(ByteReader input, BlockFile file) {
         RunLayout layout = new RunLayout(
-                Tally.readFrom(input),
-                SetState.requireStamp(input.readVarLong()),
-                SetState.requireStamp(input.readVarLong()),
+                DigestSummary.readFrom(input),
+                SetState.requireTimestamp(input.readVarLong()),
+                SetState.requireTimestamp(input.readVarLong()),
                 input.readVarIntAtMost(EntryFormat.MAX_KEY_BITS),
                 input.readVarInt(),
                 input.readVarInt(),
                 input.readVarIntAtMost(1 << EntryFormat.MAX_KEY_BITS),
                 input.readVarInt());
-        if (layout.minStamp > layout.maxStamp
+        if (layout.minTimestamp > layout.maxTimestamp
                 || layout.dataBlockCount == 0
                 || layout.filterLineCount == 0
                 || layout.getIndexStart() + layout.getIndexBytes() != file.getLength()) {
@@ -50,9 +50,9 @@ record RunLayout(
     }
 
     void writeTo(ByteWriter output) {
-        tally.writeTo(output);
-        output.writeVarLong(minStamp);
-        output.writeVarLong(maxStamp);
+        digestSummary.writeTo(output);
+        output.writeVarLong(minTimestamp);
+        output.writeVarLong(maxTimestamp);
         output.writeVarLong(keyBits);
         output.writeVarLong(dataBlockCount);
         output.writeVarLong(filterLineCount);
@@ -61,7 +61,7 @@ record RunLayout(
     }
 
     EntryFormat getEntryFormat() {
-        return EntryFormat.forRange(minStamp, maxStamp, keyBits);
+        return EntryFormat.forRange(minTimestamp, maxTimestamp, keyBits);
     }
 
     int getFilterBlockCount() {

@@ -40,7 +40,7 @@ final class RunMerger {
     }
 
     /**
-     * {@code runs} must have a stamp of at least the retention floor of {@code state}, and digests if it has buckets.
+     * {@code runs} must have a timestamp of at least the retention floor of {@code state}, and digests if it has buckets.
      *
      * @param maxResidentEntryCount above this, the filter is built on disk, and the result has none in memory
      */
@@ -49,26 +49,28 @@ final class RunMerger {
         long expiryFloor = state.getRetentionFloor();
         BucketDigests digests = state.buckets() == null ? null : new BucketDigests(state.buckets());
         List<RunCursor> cursors = new ArrayList<>();
-        long minStamp = SetState.MAX_STAMP;
-        long maxStamp = 0;
+        long minTimestamp = SetState.MAX_TIMESTAMP;
+        long maxTimestamp = 0;
         for (Run run : runs) {
             cursors.add(new RunCursor(run, hasher));
             if (digests != null) {
                 digests.addAll(Objects.requireNonNull(run.getDigests()));
             }
-            minStamp = Math.min(minStamp, run.getLayout().minStamp());
-            maxStamp = Math.max(maxStamp, run.getLayout().maxStamp());
+            minTimestamp = Math.min(minTimestamp, run.getLayout().minTimestamp());
+            maxTimestamp = Math.max(maxTimestamp, run.getLayout().maxTimestamp());
         }
-        Tally tally = RunSet.sumTallies(runs);
+        DigestSummary digestSummary = RunSet.sumDigestSummaries(runs);
         MemoryAccount memory = runs.get(0).getMemory();
         RunWriter writer = new RunWriter(
                 context.createFile(),
-                Math.max(expiryFloor, minStamp),
-                maxStamp,
-                tally,
+                Math.max(expiryFloor, minTimestamp),
+                maxTimestamp,
+                digestSummary,
                 countKeys(cursors),
                 FilterBuilder.forSortedHashes(
-                        tally.count(), memory, tally.count() <= maxResidentEntryCount ? null : context.createFile()));
+                        digestSummary.count(),
+                        memory,
+                        digestSummary.count() <= maxResidentEntryCount ? null : context.createFile()));
         return new RunMerger(cursors, writer, expiryFloor).writeRun(digests, memory);
     }
 
@@ -135,7 +137,7 @@ final class RunMerger {
     private void writeEntry(int input) {
         RunCursor entry = inputs[input];
 
-        if (entry.stamp >= expiryFloor) {
+        if (entry.timestamp >= expiryFloor) {
             hashes[hashCount++] = entry.hash;
             int keyCode = entry.keyCode == RunCursor.INLINE_KEY
                     ? writer.assignKeyCode(
@@ -143,13 +145,13 @@ final class RunMerger {
                     : writer.mapKeyCode(entry.keys, entry.keyCode, keyCodes[input]);
             writer.writeEntry(
                     PairHasher.getPrefix(entry.hash),
-                    entry.stamp,
+                    entry.timestamp,
                     keyCode,
                     entry.shape,
                     entry.array,
                     entry.memberOffset);
         } else {
-            writer.subtractEntry(entry.hash, entry.stamp);
+            writer.subtractEntry(entry.hash, entry.timestamp);
         }
     }
 

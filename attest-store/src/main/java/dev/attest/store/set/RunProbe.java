@@ -23,8 +23,8 @@ final class RunProbe {
         this.pairs = pairs;
     }
 
-    /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
-    static void findStamps(
+    /** Raises the timestamps of the pairs from index {@code from} up to {@code to}. */
+    static void findTimestamps(
             List<Run> runs,
             @Nullable CombinedFilter combined,
             PairBatch pairs,
@@ -62,7 +62,7 @@ final class RunProbe {
             int candidateMask = combined.testColumns(hash, block, unloadedMask);
             for (int index = 0; index < masks.length; index++) {
                 if ((candidateMask & masks[index]) != 0) {
-                    pairs.raiseStamp(from + read, unloaded.get(index).searchEntries(pairs, from + read));
+                    pairs.raiseTimestamp(from + read, unloaded.get(index).searchEntries(pairs, from + read));
                 }
             }
         });
@@ -90,13 +90,13 @@ final class RunProbe {
     }
 
     private void readCandidates(FileSystem fileSystem) {
-        long[] stamps = new long[candidateCount];
+        long[] timestamps = new long[candidateCount];
         fileSystem.runReads(
                 candidateCount,
-                read -> stamps[read] =
-                        runs.get((int) (candidates[read] >>> 32)).findStamp(pairs, (int) candidates[read]));
+                read -> timestamps[read] =
+                        runs.get((int) (candidates[read] >>> 32)).findTimestamp(pairs, (int) candidates[read]));
         for (int read = 0; read < candidateCount; read++) {
-            pairs.raiseStamp((int) candidates[read], stamps[read]);
+            pairs.raiseTimestamp((int) candidates[read], timestamps[read]);
         }
     }
 }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runs of the flushed commit, and their memory. Invariant: {@code retired} plus the runs' tallies equals everything
+ * The runs of the flushed commit, and their memory. Invariant: {@code retired} plus the runs' digest summaries equals everything
  * inserted up to that commit.
  */
 final class RunSet {
@@ -33,9 +33,9 @@ final class RunSet {
     private List<Run> runs = List.of();
     private @Nullable CombinedFilter combined;
     /** The entries that no run holds: expired, or inserted before a rebuild began. */
-    private Tally retired = Tally.ZERO;
+    private DigestSummary retired = DigestSummary.ZERO;
 
-    private long lastFlushedStamp = SetState.NO_STAMP;
+    private long lastFlushedTimestamp = SetState.NO_TIMESTAMP;
     /** Whether no expiry or merge was due, and neither the runs nor the flushed commit has changed since. */
     private boolean isIdle;
 
@@ -49,7 +49,7 @@ final class RunSet {
     }
 
     void readFrom(ByteReader input, List<BlockFile> files, FormatVersion version) {
-        retired = Tally.readFrom(input);
+        retired = DigestSummary.readFrom(input);
         List<Run> opened = new ArrayList<>();
         for (BlockFile file : files) {
             if (version != FormatVersion.V1 && opened.size() == files.size() - 1 && CombinedFilter.isNextEntry(input)) {
@@ -90,18 +90,20 @@ final class RunSet {
         return memory;
     }
 
-    Tally getRetired() {
+    DigestSummary getRetired() {
         return retired;
     }
 
-    static Tally sumTallies(List<Run> runs) {
-        return runs.stream().map(run -> run.getLayout().tally()).reduce(Tally.ZERO, Tally::plus);
+    static DigestSummary sumDigestSummaries(List<Run> runs) {
+        return runs.stream()
+                .map(run -> run.getLayout().digestSummary())
+                .reduce(DigestSummary.ZERO, DigestSummary::plus);
     }
 
     /** Adds the result of a flush that read {@code consumed}, which is null if all of it had expired. */
-    void addFlushedRun(@Nullable Run run, Tally consumed) {
+    void addFlushedRun(@Nullable Run run, DigestSummary consumed) {
         if (run != null) {
-            lastFlushedStamp = run.getLayout().maxStamp();
+            lastFlushedTimestamp = run.getLayout().maxTimestamp();
         }
         replaceRuns(List.of(), run, consumed);
     }
@@ -111,13 +113,13 @@ final class RunSet {
      *
      * @param consumed everything that the writer of {@code added} read
      */
-    private void replaceRuns(List<Run> removed, @Nullable Run added, Tally consumed) {
+    private void replaceRuns(List<Run> removed, @Nullable Run added, DigestSummary consumed) {
         List<Run> next = new ArrayList<>(runs);
         next.removeAll(removed);
         retired = retired.plus(consumed);
         if (added != null) {
             next.add(added);
-            retired = retired.minus(added.getLayout().tally());
+            retired = retired.minus(added.getLayout().digestSummary());
         }
         if (combined != null) {
             int columnMask = combined.removeRuns(removed);
@@ -210,14 +212,15 @@ final class RunSet {
         }
         long expiryFloor = flushed.getRetentionFloor();
         List<Run> expired = runs.stream()
-                .filter(run -> run.getLayout().maxStamp() < expiryFloor)
+                .filter(run -> run.getLayout().maxTimestamp() < expiryFloor)
                 .toList();
         if (!expired.isEmpty()) {
-            return new RunJob<Run>(0, context -> null, unused -> replaceRuns(expired, null, sumTallies(expired)));
+            return new RunJob<Run>(
+                    0, context -> null, unused -> replaceRuns(expired, null, sumDigestSummaries(expired)));
         }
         MergePolicy policy = createPolicy();
         List<Run> inputs =
-                policy.selectRuns(runs, flushed, lastFlushedStamp, isComplete, memory.getActiveElasticShare());
+                policy.selectRuns(runs, flushed, lastFlushedTimestamp, isComplete, memory.getActiveElasticShare());
         if (inputs.isEmpty()) {
             TableJob job = mayCombine ? prepareCombinedFilter() : null;
             isIdle = job == null;
@@ -226,7 +229,7 @@ final class RunSet {
         return new RunJob<Run>(
                 inputs.stream().mapToLong(run -> run.getFile().getLength()).sum(),
                 context -> RunMerger.mergeRuns(inputs, hasher, flushed, policy.maxEntryCount(), context),
-                output -> replaceRuns(inputs, output, sumTallies(inputs)));
+                output -> replaceRuns(inputs, output, sumDigestSummaries(inputs)));
     }
 
     private static @Nullable Run loadFilters(List<FilterLoad> loads, JobContext context) {
@@ -237,8 +240,8 @@ final class RunSet {
         return null;
     }
 
-    /** Raises the stamps of the pairs from index {@code from} up to {@code to}. */
-    void findStamps(PairBatch pairs, int from, int to, FileSystem fileSystem) {
+    /** Raises the timestamps of the pairs from index {@code from} up to {@code to}. */
+    void findTimestamps(PairBatch pairs, int from, int to, FileSystem fileSystem) {
         boolean isAllocationUpdated = false;
         for (Run run : runs) {
             // Reading a small filter whole costs less than reading one block of it for each pair.
@@ -252,7 +255,7 @@ final class RunSet {
                 run.loadFilter(filters.getWordCount(run), () -> {});
             }
         }
-        RunProbe.findStamps(runs, combined, pairs, from, to, fileSystem);
+        RunProbe.findTimestamps(runs, combined, pairs, from, to, fileSystem);
     }
 
     private void setRuns(List<Run> next) {

@@ -17,7 +17,7 @@ final class RunWriter {
 
     private final BlockFileWriter output;
     private final EntryFormat format;
-    private final long maxStamp;
+    private final long maxTimestamp;
     private final FilterBuilder filter;
     private final KeyDictionary keys;
     private final ByteWriter index = new ByteWriter(64);
@@ -34,12 +34,17 @@ final class RunWriter {
 
     /** The caller writes or subtracts each entry of {@code input}, and adds the hashes of those that it writes. */
     RunWriter(
-            BlockFileWriter output, long minStamp, long maxStamp, Tally input, int maxKeyCount, FilterBuilder filter) {
+            BlockFileWriter output,
+            long minTimestamp,
+            long maxTimestamp,
+            DigestSummary input,
+            int maxKeyCount,
+            FilterBuilder filter) {
         int keyBits = Math.min(EntryFormat.MAX_KEY_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(maxKeyCount));
         this.output = output;
         this.keys = new KeyDictionary(Math.min(maxKeyCount, (1 << keyBits) - 1));
-        this.format = EntryFormat.forRange(minStamp, maxStamp, keyBits);
-        this.maxStamp = maxStamp;
+        this.format = EntryFormat.forRange(minTimestamp, maxTimestamp, keyBits);
+        this.maxTimestamp = maxTimestamp;
         this.filter = filter;
         entryCount = input.count();
         digest = input.digest();
@@ -94,7 +99,7 @@ final class RunWriter {
     }
 
     /** {@code keyCode} is the latest result of {@link #mapKeyCode} or {@link #assignKeyCode}. */
-    void writeEntry(int prefix, long stamp, int keyCode, int shape, byte[] array, int memberOffset) {
+    void writeEntry(int prefix, long timestamp, int keyCode, int shape, byte[] array, int memberOffset) {
         int entryBytes = format.headerBytes() + EntryFormat.getShapeBytes(shape) + Members.getLength(shape);
         if (keyCode == RunCursor.INLINE_KEY) {
             entryBytes += EntryFormat.getLengthBytes(inlineKeyLength) + inlineKeyLength;
@@ -103,7 +108,7 @@ final class RunWriter {
             startBlock(prefix);
         }
         int start = blockLength;
-        Bytes.putLong(block, start, format.encodeHeader(shape, keyCode, stamp));
+        Bytes.putLong(block, start, format.encodeHeader(shape, keyCode, timestamp));
         int offset = start + format.headerBytes();
         if (Members.getKind(shape) == Members.RAW) {
             offset = EntryFormat.writeLength(Members.getLength(shape), block, offset);
@@ -117,10 +122,10 @@ final class RunWriter {
         blockLength = start + entryBytes;
     }
 
-    /** Takes an entry that has expired out of the run's tally. */
-    void subtractEntry(long hash, long stamp) {
+    /** Takes an entry that has expired out of the run's digest summary. */
+    void subtractEntry(long hash, long timestamp) {
         entryCount--;
-        digest -= PairHasher.getDigestTerm(hash, stamp);
+        digest -= PairHasher.getDigestTerm(hash, timestamp);
     }
 
     void addHashes(long[] hashes, int hashCount) {
@@ -142,9 +147,9 @@ final class RunWriter {
         output.write(dictionary);
         output.write(index);
         RunLayout layout = new RunLayout(
-                new Tally(entryCount, digest),
-                format.minStamp(),
-                maxStamp,
+                new DigestSummary(entryCount, digest),
+                format.minTimestamp(),
+                maxTimestamp,
                 format.keyBits(),
                 dataBlockCount,
                 filter.getLineCount(),

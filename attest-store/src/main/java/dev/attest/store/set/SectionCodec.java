@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * section: {@link SetState}, key count (varint), keys, entries
  * key:     length (varint), bytes
- * entry:   key index &lt;&lt; 3 | has stamp &lt;&lt; 2 | kind (varint),
- *          stamp minus the previous entry's stamp or the expiry floor (signed varint, if it has one),
+ * entry:   key index &lt;&lt; 3 | has timestamp &lt;&lt; 2 | kind (varint),
+ *          timestamp minus the previous entry's timestamp or the expiry floor (signed varint, if it has one),
  *          member length (varint, for a raw member), packed member
  * </pre>
  *
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the form of {@link RandomUuidCodec}.
  */
 final class SectionCodec {
-    private static final int HAS_STAMP = 1 << Members.KIND_BITS;
+    private static final int HAS_TIMESTAMP = 1 << Members.KIND_BITS;
     private static final int KEY_SHIFT = Members.KIND_BITS + 1;
 
     private static final int RANDOM_UUID = 3;
@@ -65,7 +65,7 @@ final class SectionCodec {
                         "key " + code + " of a windowed set's new section does not match its hash");
             }
         }
-        long previousStamp = state.expiryFloor();
+        long previousTimestamp = state.expiryFloor();
         long digest = 0;
         int nextKeyCode = 0;
         int seriesEnd = 0;
@@ -73,9 +73,10 @@ final class SectionCodec {
         boolean packsUuids = isPacked && hasOnlyRandomUuids(entries);
         for (int offset = 0; offset < entries.getLength(); offset = entries.getNextOffset(offset)) {
             entries.requireWellFormed(offset);
-            long stamp = entries.getStamp(offset);
+            long timestamp = entries.getTimestamp(offset);
             int shape = entries.getShape(offset);
-            int flags = (packsUuids ? RANDOM_UUID : Members.getKind(shape)) | (stamp == previousStamp ? 0 : HAS_STAMP);
+            int flags = (packsUuids ? RANDOM_UUID : Members.getKind(shape))
+                    | (timestamp == previousTimestamp ? 0 : HAS_TIMESTAMP);
             long keyCode = entries.getKeyCode(offset);
             if (!isPacked || keyCode != nextKeyCode) {
                 output.writeVarLong((isPacked ? 2 * keyCode : keyCode) << KEY_SHIFT | flags);
@@ -83,9 +84,9 @@ final class SectionCodec {
                 seriesEnd = findSeriesEnd(entries, offset);
                 output.writeVarLong((2L * (seriesEnd - nextKeyCode) + 1) << KEY_SHIFT | flags);
             }
-            if (stamp != previousStamp) {
-                output.writeSignedVarLong(stamp - previousStamp);
-                previousStamp = stamp;
+            if (timestamp != previousTimestamp) {
+                output.writeSignedVarLong(timestamp - previousTimestamp);
+                previousTimestamp = timestamp;
             }
             if (Members.getKind(shape) == Members.RAW) {
                 output.writeVarLong(Members.getLength(shape));
@@ -96,10 +97,11 @@ final class SectionCodec {
                 output.writeBytes(entries.getArray(), EntryLog.getMemberOffset(offset), Members.getLength(shape));
             }
             long hash = entries.computeHash(offset);
-            digest += PairHasher.getDigestTerm(hash, stamp);
-            digests.addEntry(hash, stamp);
+            digest += PairHasher.getDigestTerm(hash, timestamp);
+            digests.addEntry(hash, timestamp);
         }
-        new Tally(entries.getEntryCount(), digest).verifyEquals(entries.getTally(), "a windowed set's new section");
+        new DigestSummary(entries.getEntryCount(), digest)
+                .verifyEquals(entries.getDigestSummary(), "a windowed set's new section");
     }
 
     private static boolean hasOnlyRandomUuids(EntryLog entries) {
@@ -113,15 +115,15 @@ final class SectionCodec {
         return true;
     }
 
-    /** Returns the key code after the consecutive ones from {@code offset} on whose entries have one stamp and kind. */
+    /** Returns the key code after the consecutive ones from {@code offset} on whose entries have one timestamp and kind. */
     private static int findSeriesEnd(EntryLog entries, int offset) {
-        long stamp = entries.getStamp(offset);
+        long timestamp = entries.getTimestamp(offset);
         int kind = Members.getKind(entries.getShape(offset));
         int keyCode = entries.getKeyCode(offset);
         for (;
                 offset + EntryLog.HEADER_BYTES <= entries.getLength()
                         && entries.getKeyCode(offset) == keyCode
-                        && entries.getStamp(offset) == stamp
+                        && entries.getTimestamp(offset) == timestamp
                         && Members.getKind(entries.getShape(offset)) == kind;
                 offset = entries.getNextOffset(offset)) {
             keyCode++;
@@ -144,7 +146,7 @@ final class SectionCodec {
         return PACKED;
     }
 
-    /** Appends the entries that follow the state to {@code target} and {@code digests}. Returns their highest stamp. */
+    /** Appends the entries that follow the state to {@code target} and {@code digests}. Returns their highest timestamp. */
     static long readEntries(
             ByteReader input, SetState state, EntryLog target, @Nullable BucketDigests digests, SharedKeys shared) {
         KeyDictionary keys = target.getKeys();
@@ -154,8 +156,8 @@ final class SectionCodec {
         long header = 0;
         long nextKeyIndex = 0;
         long seriesEnd = 0;
-        long stamp = state.expiryFloor();
-        long maxStamp = SetState.NO_STAMP;
+        long timestamp = state.expiryFloor();
+        long maxTimestamp = SetState.NO_TIMESTAMP;
         RandomUuidCodec uuids = new RandomUuidCodec();
         while (nextKeyIndex < seriesEnd || input.getRemaining() > 0) {
             long keyIndex = 0;
@@ -166,8 +168,8 @@ final class SectionCodec {
                     seriesEnd += keyIndex % 2 * (keyIndex / 2 + 1);
                     keyIndex /= 2;
                 }
-                if ((header & HAS_STAMP) != 0) {
-                    stamp += input.readSignedVarLong();
+                if ((header & HAS_TIMESTAMP) != 0) {
+                    timestamp += input.readSignedVarLong();
                 }
             }
             if (nextKeyIndex < seriesEnd) {
@@ -178,7 +180,7 @@ final class SectionCodec {
                         "an entry has key index " + keyIndex + " of " + keyCodes.length + " keys");
             }
             int keyCode = keyCodes[(int) keyIndex];
-            maxStamp = Math.max(maxStamp, SetState.requireStamp(stamp));
+            maxTimestamp = Math.max(maxTimestamp, SetState.requireTimestamp(timestamp));
             int kind = (int) header & Members.KIND_MASK;
             int length = kind == Members.RAW
                     ? input.readVarIntAtMost(Members.MAX_PAIR_BYTES - keys.getLength(keyCode))
@@ -187,11 +189,11 @@ final class SectionCodec {
             byte[] member = kind == RANDOM_UUID ? uuids.readUuid(input) : input.getArray();
             int offset = kind == RANDOM_UUID ? 0 : input.skip(length);
             long hash = hasher.hashPair(keys.getHash(keyCode), shape, member, offset);
-            target.appendEntry(hash, stamp, keyCode, shape, member, offset);
+            target.appendEntry(hash, timestamp, keyCode, shape, member, offset);
             if (digests != null) {
-                digests.addEntry(hash, stamp);
+                digests.addEntry(hash, timestamp);
             }
         }
-        return maxStamp;
+        return maxTimestamp;
     }
 }

@@ -15,17 +15,17 @@ final class SectionExporter implements SectionCursor {
     private final Deque<Run> remainingRuns;
     private final Deque<EntryLog> remainingLogs;
     private final BucketDigests digests;
-    private Tally inserted;
+    private DigestSummary inserted;
     private EntryLog pending;
     private @Nullable RunCursor entry;
     private int logOffset;
-    private Tally beforeLog = Tally.ZERO;
+    private DigestSummary beforeLog = DigestSummary.ZERO;
     private boolean hasEnded;
 
-    /** @param exported the tally of all entries of {@code runs} and {@code logs} */
+    /** @param exported the digest summary of all entries of {@code runs} and {@code logs} */
     SectionExporter(
             SetState finalState,
-            Tally exported,
+            DigestSummary exported,
             List<Run> runs,
             List<EntryLog> logs,
             PairHasher hasher,
@@ -62,7 +62,7 @@ final class SectionExporter implements SectionCursor {
         }
         int keyCode = pending.getKeys()
                 .findOrAddKey(entry.getKeyHash(), entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
-        pending.appendEntry(entry.hash, entry.stamp, keyCode, entry.shape, entry.array, entry.memberOffset);
+        pending.appendEntry(entry.hash, entry.timestamp, keyCode, entry.shape, entry.array, entry.memberOffset);
         return true;
     }
 
@@ -72,13 +72,13 @@ final class SectionExporter implements SectionCursor {
         }
         EntryLog log = remainingLogs.getFirst();
         if (logOffset == 0) {
-            beforeLog = inserted.plus(pending.getTally());
+            beforeLog = inserted.plus(pending.getDigestSummary());
         }
         KeyDictionary keys = log.getKeys();
         int code = log.getKeyCode(logOffset);
         pending.appendEntry(
                 log.computeHash(logOffset),
-                log.getStamp(logOffset),
+                log.getTimestamp(logOffset),
                 pending.getKeys()
                         .findOrAddKey(keys.getHash(code), keys.getArray(), keys.getOffset(code), keys.getLength(code)),
                 log.getShape(logOffset),
@@ -86,7 +86,9 @@ final class SectionExporter implements SectionCursor {
                 EntryLog.getMemberOffset(logOffset));
         logOffset = log.getNextOffset(logOffset);
         if (logOffset >= log.getLength()) {
-            inserted.plus(pending.getTally()).minus(beforeLog).verifyEquals(log.getTally(), "the memtable");
+            inserted.plus(pending.getDigestSummary())
+                    .minus(beforeLog)
+                    .verifyEquals(log.getDigestSummary(), "the memtable");
             remainingLogs.removeFirst();
             logOffset = 0;
         }
@@ -95,7 +97,7 @@ final class SectionExporter implements SectionCursor {
 
     /** Encodes the pending entries, even if there are none. */
     private byte[] encodeSection() {
-        inserted = inserted.plus(pending.getTally());
+        inserted = inserted.plus(pending.getDigestSummary());
         ByteWriter section = new ByteWriter(pending.getLength());
         SectionCodec.writeSection(
                 new SetState(

@@ -28,7 +28,7 @@ final class SetBuffer implements WindowedSetBuffer {
     private final PairBatch announced;
     /** The index after the last announced pair that was looked up. */
     private int cursor;
-    /** Up to this index, announced pairs have their newest stamp below the memtable. */
+    /** Up to this index, announced pairs have their newest timestamp below the memtable. */
     private int probedCount;
 
     private OptionalLong expiryTimeMs = OptionalLong.empty();
@@ -63,34 +63,34 @@ final class SetBuffer implements WindowedSetBuffer {
         if (index < 0) {
             pairs = unannounced;
             index = 0;
-            table.findFrozenStamps(unannounced, 0, 1);
+            table.findFrozenTimestamps(unannounced, 0, 1);
         } else {
             cursor = index + 1;
             if (index >= probedCount) {
                 int probeSize = table.needsCombinedFilter() ? MAX_UNLOADED_PROBE_SIZE : MAX_PROBE_SIZE;
                 probedCount = Math.min(announced.getSize(), index + probeSize);
-                table.findFrozenStamps(announced, index, probedCount);
+                table.findFrozenTimestamps(announced, index, probedCount);
             }
             if (index % LOAD_CHUNK_SIZE == 0) {
                 memtable.loadPairs(announced, index, Math.min(announced.getSize(), index + LOAD_CHUNK_SIZE));
             }
         }
-        long minStamp = state.getMinLiveStamp(streamTimeSeconds, windowSeconds);
-        return pairs.getStamp(index) >= minStamp || memtable.findStamp(pairs, index) >= minStamp;
+        long minTimestamp = state.getMinLiveTimestamp(streamTimeSeconds, windowSeconds);
+        return pairs.getTimestamp(index) >= minTimestamp || memtable.findTimestamp(pairs, index) >= minTimestamp;
     }
 
     @Override
-    public void add(byte[] key, byte[] member, long stampSeconds) {
+    public void add(byte[] key, byte[] member, long timestampSeconds) {
         requireOpen();
-        if (stampSeconds < 0 || stampSeconds > SetState.MAX_STAMP) {
+        if (timestampSeconds < 0 || timestampSeconds > SetState.MAX_TIMESTAMP) {
             throw new IllegalArgumentException(
-                    "stampSeconds must be from 0 to " + SetState.MAX_STAMP + ", not " + stampSeconds);
+                    "timestampSeconds must be from 0 to " + SetState.MAX_TIMESTAMP + ", not " + timestampSeconds);
         }
         if (cursor > 0 && announced.isPair(cursor - 1, key, member)) {
-            memtable.addPair(announced, cursor - 1, stampSeconds);
+            memtable.addPair(announced, cursor - 1, timestampSeconds);
         } else {
             loadUnannouncedPair(key, member);
-            memtable.addPair(unannounced, 0, stampSeconds);
+            memtable.addPair(unannounced, 0, timestampSeconds);
         }
     }
 
@@ -110,13 +110,13 @@ final class SetBuffer implements WindowedSetBuffer {
 
     void setMemtable(Memtable successor) {
         memtable = successor;
-        // The stamps of the batch lack the entries of the previous memtable.
+        // The timestamps of the batch lack the entries of the previous memtable.
         probedCount = 0;
     }
 
     /** Returns the state after {@code commit}, which seals the open layer with the entries of {@code added}. */
-    SetState advanceState(TableCommit commit, Tally added, boolean hasDigests) {
-        long expiryFloor = state.getMinLiveStamp(expiryTimeMs.orElse(commit.streamTimeMs()) / 1000, windowSeconds);
+    SetState advanceState(TableCommit commit, DigestSummary added, boolean hasDigests) {
+        long expiryFloor = state.getMinLiveTimestamp(expiryTimeMs.orElse(commit.streamTimeMs()) / 1000, windowSeconds);
         BucketLayout buckets = commit.version() == FormatVersion.V1
                 ? null
                 : state.getOrCreateBuckets().advanceTo(expiryFloor, windowSeconds);

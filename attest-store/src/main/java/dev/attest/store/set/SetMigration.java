@@ -10,10 +10,10 @@ import java.util.function.Consumer;
 final class SetMigration implements WindowedSetTable.Migration {
     private final BucketDigests logged;
     private final PairHasher hasher;
-    private final Consumer<Tally> comparison;
+    private final Consumer<DigestSummary> comparison;
 
     /** {@code comparison} receives the changelog's combined buckets. */
-    SetMigration(BucketLayout buckets, PairHasher hasher, Consumer<Tally> comparison) {
+    SetMigration(BucketLayout buckets, PairHasher hasher, Consumer<DigestSummary> comparison) {
         logged = new BucketDigests(buckets);
         this.hasher = hasher;
         this.comparison = comparison;

@@ -13,23 +13,23 @@ import org.jspecify.annotations.Nullable;
  * What a commit states about a windowed set besides its new entries.
  *
  * @param inserted all entries since the first commit, whether or not they have expired
- * @param expiryFloor the lowest stamp that is live; it never decreases, so a longer window revives nothing
+ * @param expiryFloor the lowest timestamp that is live; it never decreases, so a longer window revives nothing
  * @param buckets null in format version 1
  * @param hasDigests whether the commit's state digest covers the buckets; false until entries of version 1 are migrated
  */
 record SetState(
-        Tally inserted,
+        DigestSummary inserted,
         long expiryFloor,
         long windowSeconds,
         @Nullable BucketLayout buckets,
         boolean hasDigests) {
-    /** The highest stamp: 46 bits. */
-    static final long MAX_STAMP = (1L << 46) - 1;
+    /** The highest timestamp: 46 bits. */
+    static final long MAX_TIMESTAMP = (1L << 46) - 1;
 
     /** The result of a lookup that finds nothing. It is below every expiry floor. */
-    static final long NO_STAMP = -1;
+    static final long NO_TIMESTAMP = -1;
 
-    static final SetState EMPTY = new SetState(Tally.ZERO, 0, 0, null, false);
+    static final SetState EMPTY = new SetState(DigestSummary.ZERO, 0, 0, null, false);
 
     SetState {
         if (expiryFloor < 0 || windowSeconds < 0) {
@@ -40,7 +40,7 @@ record SetState(
 
     /** Reads all fields but the window. */
     static SetState readFrom(ByteReader input, long windowSeconds, FormatVersion version) {
-        Tally inserted = Tally.readFrom(input);
+        DigestSummary inserted = DigestSummary.readFrom(input);
         long expiryFloor = input.readVarLong();
         int code = version == FormatVersion.V1 ? 0 : input.readVarIntAtMost(2 * BucketLayout.MAX_WIDTH_BITS + 3);
         BucketLayout buckets = code < 2 ? null : new BucketLayout(code / 2 - 1, expiryFloor - input.readVarLong());
@@ -63,8 +63,8 @@ record SetState(
     }
 
     /** Returns the set's term of the state digest. {@code retained} combines the buckets, if the digest covers them. */
-    long computeDigest(Supplier<Tally> retained) {
-        Tally covered = hasDigests ? retained.get() : Tally.ZERO;
+    long computeDigest(Supplier<DigestSummary> retained) {
+        DigestSummary covered = hasDigests ? retained.get() : DigestSummary.ZERO;
         Hasher64 hasher = Hashing.xxh3_64();
         return hasher.hashLongLongLongToLong(
                 hasher.hashLongLongLongToLong(inserted.count(), inserted.digest(), expiryFloor),
@@ -81,20 +81,20 @@ record SetState(
         return buckets != null ? buckets : new BucketLayout(0, expiryFloor).advanceTo(expiryFloor, windowSeconds);
     }
 
-    /** Returns the lowest stamp that every copy and the changelog retain. */
+    /** Returns the lowest timestamp that every copy and the changelog retain. */
     long getRetentionFloor() {
         return buckets == null ? expiryFloor : buckets.floor();
     }
 
-    /** Returns the lowest stamp that is live at {@code streamTimeSeconds} under {@code window} seconds. */
-    long getMinLiveStamp(long streamTimeSeconds, long window) {
+    /** Returns the lowest timestamp that is live at {@code streamTimeSeconds} under {@code window} seconds. */
+    long getMinLiveTimestamp(long streamTimeSeconds, long window) {
         return Math.max(expiryFloor, Math.max(0, streamTimeSeconds) - window);
     }
 
-    static long requireStamp(long stamp) {
-        if (stamp < 0 || stamp > MAX_STAMP) {
-            throw new CorruptionException("stamp " + stamp + " is outside 0 to " + MAX_STAMP);
+    static long requireTimestamp(long timestamp) {
+        if (timestamp < 0 || timestamp > MAX_TIMESTAMP) {
+            throw new CorruptionException("timestamp " + timestamp + " is outside 0 to " + MAX_TIMESTAMP);
         }
-        return stamp;
+        return timestamp;
     }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One windowed set of a task: the runs, the memtables above them, and the buffer above those. */
 final class SetTable implements WindowedSetTable {
-    private record RunBuckets(List<Run> runs, BucketLayout layout, Tally sum) {}
+    private record RunBuckets(List<Run> runs, BucketLayout layout, DigestSummary sum) {}
 
     private final String subject;
     private final PairHasher hasher;
@@ -56,7 +56,7 @@ final class SetTable implements WindowedSetTable {
     /** False until the first section, which can come from the middle of a chain. */
     private boolean hasState;
     /** The entries before the first section, until a flush retires them. */
-    private Tally skipped = Tally.ZERO;
+    private DigestSummary skipped = DigestSummary.ZERO;
 
     private SetState state = SetState.EMPTY;
     private LiveCommits liveCommits = new LiveCommits();
@@ -75,11 +75,11 @@ final class SetTable implements WindowedSetTable {
         flushedState = SetState.readFrom(section, 0, version).withWindowSeconds(section.readVarLong());
         flushedLiveCommits = LiveCommits.readFrom(section);
         runs.readFrom(section, files, version);
-        verifyRunTallies();
+        verifyRunDigestSummaries();
         state = flushedState;
         liveCommits = flushedLiveCommits.copy();
         hasState = !state.equals(SetState.EMPTY);
-        hasUnconfirmedExpiry = !runs.getRetired().equals(Tally.ZERO);
+        hasUnconfirmedExpiry = !runs.getRetired().equals(DigestSummary.ZERO);
         startDigests(state.buckets());
     }
 
@@ -100,10 +100,10 @@ final class SetTable implements WindowedSetTable {
         }
         startDigests(next.buckets());
         EntryLog log = memtable.getLog();
-        Tally before = log.getTally();
+        DigestSummary before = log.getDigestSummary();
         int previousLength = log.getLength();
-        long maxStamp = SectionCodec.readEntries(section, next, log, memtableDigests, commit.keys());
-        Tally added = log.getTally().minus(before);
+        long maxTimestamp = SectionCodec.readEntries(section, next, log, memtableDigests, commit.keys());
+        DigestSummary added = log.getDigestSummary().minus(before);
         if (hasState) {
             state.inserted().plus(added).verifyEquals(next.inserted(), subject);
         } else {
@@ -111,7 +111,7 @@ final class SetTable implements WindowedSetTable {
             hasState = true;
         }
         state = next;
-        liveCommits.addCommit(commit, maxStamp, next);
+        liveCommits.addCommit(commit, maxTimestamp, next);
         if (isSealedLayer) {
             memtable.dropSealedLayer(previousLength);
         }
@@ -146,8 +146,8 @@ final class SetTable implements WindowedSetTable {
     }
 
     /** Returns the combined buckets of all committed entries. */
-    private Tally combineBuckets(BucketLayout buckets) {
-        Tally sum = memtableDigests == null ? Tally.ZERO : memtableDigests.combineBuckets(buckets);
+    private DigestSummary combineBuckets(BucketLayout buckets) {
+        DigestSummary sum = memtableDigests == null ? DigestSummary.ZERO : memtableDigests.combineBuckets(buckets);
         if (frozenDigests != null) {
             sum = sum.plus(frozenDigests.combineBuckets(buckets));
         }
@@ -159,8 +159,8 @@ final class SetTable implements WindowedSetTable {
         return sum.plus(runBuckets.sum());
     }
 
-    private Tally combineRunBuckets(BucketLayout buckets) {
-        Tally sum = Tally.ZERO;
+    private DigestSummary combineRunBuckets(BucketLayout buckets) {
+        DigestSummary sum = DigestSummary.ZERO;
         for (Run run : runs.getRuns()) {
             BucketDigests digests = run.getDigests();
             if (digests == null) {
@@ -195,7 +195,7 @@ final class SetTable implements WindowedSetTable {
         return createComparison(combineBuckets(buckets), () -> isMigrated = true);
     }
 
-    private Migration createComparison(Tally held, Runnable onMatch) {
+    private Migration createComparison(DigestSummary held, Runnable onMatch) {
         return new SetMigration(state.getOrCreateBuckets(), hasher, logged -> {
             held.verifyEquals(logged, "compared with the changelog, " + subject);
             onMatch.run();
@@ -210,9 +210,9 @@ final class SetTable implements WindowedSetTable {
         BucketLayout buckets = state.getOrCreateBuckets();
         BucketDigests unflushed = new BucketDigests(buckets);
         listLogs().forEach(unflushed::addLog);
-        Tally held = runs.getRuns().stream()
+        DigestSummary held = runs.getRuns().stream()
                 .map(run -> run.scanDigests(buckets, hasher, () -> {}).combineBuckets(buckets))
-                .reduce(unflushed.combineBuckets(buckets), Tally::plus);
+                .reduce(unflushed.combineBuckets(buckets), DigestSummary::plus);
         return createComparison(held, () -> hasUnconfirmedExpiry = false);
     }
 
@@ -260,8 +260,8 @@ final class SetTable implements WindowedSetTable {
     public RebuildStart seal(TableCommit commit, ByteWriter section) {
         EntryLog entries = memtable.sealLayer();
         boolean isEmpty = state.inserted().count() == 0;
-        SetState next =
-                getBuffer().advanceState(commit, entries.getTally(), state.hasDigests() || isMigrated || isEmpty);
+        SetState next = getBuffer()
+                .advanceState(commit, entries.getDigestSummary(), state.hasDigests() || isMigrated || isEmpty);
         BucketLayout buckets = next.getOrCreateBuckets();
         BucketDigests added = new BucketDigests(buckets);
         SectionCodec.writeSection(next, entries, added, commit.keys(), section);
@@ -274,9 +274,9 @@ final class SetTable implements WindowedSetTable {
         return (key, member, streamTimeSeconds) -> {
             PairBatch pair = new PairBatch(hasher);
             pair.addPair(key, member);
-            findFrozenStamps(pair, 0, 1);
-            pair.raiseStamp(0, memtable.findCommittedStamp(pair, 0));
-            return pair.getStamp(0) >= state.getMinLiveStamp(streamTimeSeconds, state.windowSeconds());
+            findFrozenTimestamps(pair, 0, 1);
+            pair.raiseTimestamp(0, memtable.findCommittedTimestamp(pair, 0));
+            return pair.getTimestamp(0) >= state.getMinLiveTimestamp(streamTimeSeconds, state.windowSeconds());
         };
     }
 
@@ -294,12 +294,12 @@ final class SetTable implements WindowedSetTable {
         return runs.needsCombinedFilter();
     }
 
-    /** Sets the stamps of the pairs from index {@code from} up to {@code to} to their newest ones below the memtable. */
-    void findFrozenStamps(PairBatch pairs, int from, int to) {
-        pairs.resetStamps(from, to);
-        runs.findStamps(pairs, from, to, fileSystem);
+    /** Sets the timestamps of the pairs from index {@code from} up to {@code to} to their newest ones below the memtable. */
+    void findFrozenTimestamps(PairBatch pairs, int from, int to) {
+        pairs.resetTimestamps(from, to);
+        runs.findTimestamps(pairs, from, to, fileSystem);
         if (frozenMemtable != null) {
-            frozenMemtable.findStamps(pairs, from, to);
+            frozenMemtable.findTimestamps(pairs, from, to);
         }
     }
 
@@ -313,8 +313,8 @@ final class SetTable implements WindowedSetTable {
         EntryLog log = memtable.getLog();
         SetState frozenState = state;
         LiveCommits frozenLiveCommits = liveCommits.copy();
-        Tally consumed = log.getTally().plus(skipped);
-        skipped = Tally.ZERO;
+        DigestSummary consumed = log.getDigestSummary().plus(skipped);
+        skipped = DigestSummary.ZERO;
         frozenMemtable = memtable;
         memtable = memtable.createSuccessor();
         if (buffer != null) {
@@ -329,7 +329,7 @@ final class SetTable implements WindowedSetTable {
         long expiryFloor = state.getRetentionFloor();
         return new RunJob<Run>(
                 log.getLength(),
-                context -> log.getMaxStamp() < expiryFloor
+                context -> log.getMaxTimestamp() < expiryFloor
                         ? null
                         : LogFlusher.flushLog(log, expiryFloor, digests, runs.getMemory(), context),
                 run -> {
@@ -339,7 +339,7 @@ final class SetTable implements WindowedSetTable {
                     log.releaseArray();
                     flushedState = frozenState;
                     flushedLiveCommits = frozenLiveCommits;
-                    verifyRunTallies();
+                    verifyRunDigestSummaries();
                 });
     }
 
@@ -372,14 +372,16 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public void verifyContent() {
-        verifyRunTallies();
+        verifyRunDigestSummaries();
         runs.getRuns().forEach(run -> RunAudit.verifyRun(run, hasher, runs.getCombinedFilter()));
     }
 
     @Override
     public SectionCursor openExport(int targetBytes, @Nullable FormatVersion version) {
         List<EntryLog> logs = listLogs();
-        Tally held = logs.stream().map(EntryLog::getTally).reduce(RunSet.sumTallies(runs.getRuns()), Tally::plus);
+        DigestSummary held = logs.stream()
+                .map(EntryLog::getDigestSummary)
+                .reduce(RunSet.sumDigestSummaries(runs.getRuns()), DigestSummary::plus);
         SetState exported = version == null || version == FormatVersion.V1
                 ? state
                 : new SetState(
@@ -387,7 +389,9 @@ final class SetTable implements WindowedSetTable {
         return new SectionExporter(exported, held, runs.getRuns(), logs, hasher, targetBytes);
     }
 
-    private void verifyRunTallies() {
-        runs.getRetired().plus(RunSet.sumTallies(runs.getRuns())).verifyEquals(flushedState.inserted(), subject);
+    private void verifyRunDigestSummaries() {
+        runs.getRetired()
+                .plus(RunSet.sumDigestSummaries(runs.getRuns()))
+                .verifyEquals(flushedState.inserted(), subject);
     }
 }

@@ -28,7 +28,7 @@ public final class WindowedSetFactory implements Table.Factory {
 
     /** Returns the count and digest that {@code section} states. */
     public static TableSummary readSummary(ByteReader section) {
-        Tally inserted = Tally.readFrom(section);
+        DigestSummary inserted = DigestSummary.readFrom(section);
         return new TableSummary(inserted.count(), inserted.digest());
     }
 

@@ -1,4 +1,4 @@
-/** The windowed set: (key, member) pairs with a stamp, in hash-ordered runs that expire as a whole. */
+/** The windowed set: (key, member) pairs with a timestamp, in hash-ordered runs that expire as a whole. */
 @NullMarked
 package dev.attest.store.set;
 

@@ -10,7 +10,7 @@ import dev.attest.store.table.SharedKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One pair has the stamps 1, 2 and 3 in the committed log, the sealed layer and the open layer. */
+/** One pair has the timestamps 1, 2 and 3 in the committed log, the sealed layer and the open layer. */
 class MemtableTest {
     private final Memtable memtable = new Memtable(PairHasher.FULL);
     private final PairBatch pair = new PairBatch(PairHasher.FULL);
@@ -29,27 +29,27 @@ class MemtableTest {
         memtable.addPair(pair, 0, 2);
         memtable.sealLayer();
         memtable.addPair(pair, 0, 3);
-        assertThat(memtable.findStamp(pair, 0)).isEqualTo(3);
+        assertThat(memtable.findTimestamp(pair, 0)).isEqualTo(3);
     }
 
     @Test
     void aCommittedLookupIgnoresTheLayers() {
-        assertThat(memtable.findCommittedStamp(pair, 0)).isEqualTo(1);
+        assertThat(memtable.findCommittedTimestamp(pair, 0)).isEqualTo(1);
     }
 
     @Test
     void discardingALayerRevealsTheEntryBelowIt() {
         memtable.discardOpenLayer();
-        assertThat(memtable.findStamp(pair, 0)).isEqualTo(2);
+        assertThat(memtable.findTimestamp(pair, 0)).isEqualTo(2);
         memtable.discardLayers();
-        assertThat(memtable.findStamp(pair, 0)).isEqualTo(1);
+        assertThat(memtable.findTimestamp(pair, 0)).isEqualTo(1);
     }
 
     @Test
     void theLayersMoveToTheSuccessor() {
         Memtable successor = memtable.createSuccessor();
-        assertThat(memtable.findStamp(pair, 0)).isEqualTo(1);
-        assertThat(successor.findStamp(pair, 0)).isEqualTo(3);
-        assertThat(successor.findCommittedStamp(pair, 0)).isEqualTo(SetState.NO_STAMP);
+        assertThat(memtable.findTimestamp(pair, 0)).isEqualTo(1);
+        assertThat(successor.findTimestamp(pair, 0)).isEqualTo(3);
+        assertThat(successor.findCommittedTimestamp(pair, 0)).isEqualTo(SetState.NO_TIMESTAMP);
     }
 }

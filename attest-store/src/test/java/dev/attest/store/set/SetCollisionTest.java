@@ -54,7 +54,7 @@ class SetCollisionTest {
                 new SetFixture(100).createFile(),
                 0,
                 0,
-                new Tally(pairs.getSize(), 0),
+                new DigestSummary(pairs.getSize(), 0),
                 keyCount,
                 FilterBuilder.forUnsortedHashes(pairs.getSize(), memory));
         for (int index = 0; index < pairs.getSize(); index++) {
@@ -67,7 +67,7 @@ class SetCollisionTest {
 
         assertThat(run.getLayout().dataBlockCount()).isGreaterThan(2 * CollisionSearch.MIN_BLOCK_COUNT);
         for (int index = 0; index < pairs.getSize(); index++) {
-            assertThat(run.findStamp(pairs, index)).isZero();
+            assertThat(run.findTimestamp(pairs, index)).isZero();
         }
     }
 
@@ -79,9 +79,9 @@ class SetCollisionTest {
         PairBatch pairs = createPairs(hasher, 20_000);
         Memtable memtable = new Memtable(hasher);
         for (int index = 0; index < pairs.getSize(); index++) {
-            assertThat(memtable.findStamp(pairs, index)).isEqualTo(SetState.NO_STAMP);
+            assertThat(memtable.findTimestamp(pairs, index)).isEqualTo(SetState.NO_TIMESTAMP);
             memtable.addPair(pairs, index, index);
-            assertThat(memtable.findStamp(pairs, index / 2)).isEqualTo(index / 2);
+            assertThat(memtable.findTimestamp(pairs, index / 2)).isEqualTo(index / 2);
         }
 
         assertThat(memtable.isSeeded()).isEqualTo(hasCollisions);

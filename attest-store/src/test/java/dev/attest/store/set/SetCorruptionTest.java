@@ -25,29 +25,29 @@ class SetCorruptionTest {
     private final SetFixture fixture = new SetFixture(1000);
 
     @Test
-    void aPairOrStampBeyondTheLimitIsRefusedAndChangesNothing() {
+    void aPairOrTimestampBeyondTheLimitIsRefusedAndChangesNothing() {
         WindowedSetBuffer buffer = fixture.getBuffer();
         buffer.prefetch(new byte[1], new byte[4000]);
 
         assertThatThrownBy(() -> buffer.contains(new byte[1], new byte[4000], 0))
                 .isInstanceOf(IllegalArgumentException.class);
         assertThatThrownBy(() -> buffer.add(new byte[4000], new byte[1], 0)).hasMessageContaining("at most 4000 bytes");
-        assertThatThrownBy(() -> buffer.add(new byte[1], new byte[1], -1)).hasMessageContaining("stampSeconds");
+        assertThatThrownBy(() -> buffer.add(new byte[1], new byte[1], -1)).hasMessageContaining("timestampSeconds");
         assertThat(fixture.table.getOpenBytes()).isZero();
     }
 
     @Test
-    void theLargestPairAndTheWidestStampRangeSurviveAFlush() {
+    void theLargestPairAndTheWidestTimestampRangeSurviveAFlush() {
         fixture.openBuffer(Long.MAX_VALUE);
         fixture.getBuffer().add(new byte[1], new byte[3999], 0);
-        fixture.getBuffer().add(new byte[4000], new byte[0], SetState.MAX_STAMP);
-        fixture.commit(SetState.MAX_STAMP);
+        fixture.getBuffer().add(new byte[4000], new byte[0], SetState.MAX_TIMESTAMP);
+        fixture.commit(SetState.MAX_TIMESTAMP);
         fixture.checkpoint();
         fixture.restart();
 
-        assertThat(fixture.getBuffer().contains(new byte[1], new byte[3999], SetState.MAX_STAMP))
+        assertThat(fixture.getBuffer().contains(new byte[1], new byte[3999], SetState.MAX_TIMESTAMP))
                 .isTrue();
-        assertThat(fixture.getBuffer().contains(new byte[4000], new byte[0], SetState.MAX_STAMP))
+        assertThat(fixture.getBuffer().contains(new byte[4000], new byte[0], SetState.MAX_TIMESTAMP))
                 .isTrue();
     }
 

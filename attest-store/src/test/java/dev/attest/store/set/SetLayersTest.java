@@ -30,7 +30,7 @@ class SetLayersTest {
     }
 
     @Test
-    void committedStampBelowAnUncommittedOneIsFoundDuringAFlush() {
+    void committedTimestampBelowAnUncommittedOneIsFoundDuringAFlush() {
         buffer.add(KEY, FIRST, 0);
         fixture.commit(0);
         buffer.add(KEY, FIRST, 50);

@@ -108,26 +108,27 @@ class SetModelTest {
                 advanceCommit();
             }
             if (random.nextInt(10) == 0 || !checkPair(pair)) {
-                long stamp = random.nextInt(8) == 0 ? Math.max(0, streamTime - random.nextInt(600)) : streamTime;
-                fixture.getBuffer().add(pair.getKeyBytes(), pair.getMemberBytes(), stamp);
-                open.merge(pair, stamp, Math::max);
+                long timestamp = random.nextInt(8) == 0 ? Math.max(0, streamTime - random.nextInt(600)) : streamTime;
+                fixture.getBuffer().add(pair.getKeyBytes(), pair.getMemberBytes(), timestamp);
+                open.merge(pair, timestamp, Math::max);
             }
         }
     }
 
     private boolean checkPair(Pair pair) {
-        long committedStamp = committed.getOrDefault(pair, -1L);
-        long stamp = Math.max(committedStamp, Math.max(sealed.getOrDefault(pair, -1L), open.getOrDefault(pair, -1L)));
-        boolean expected = stamp >= Math.max(sealedFloor, streamTime - fixture.definition.windowSeconds());
+        long committedTimestamp = committed.getOrDefault(pair, -1L);
+        long timestamp =
+                Math.max(committedTimestamp, Math.max(sealed.getOrDefault(pair, -1L), open.getOrDefault(pair, -1L)));
+        boolean expected = timestamp >= Math.max(sealedFloor, streamTime - fixture.definition.windowSeconds());
         assertThat(fixture.getBuffer().contains(pair.getKeyBytes(), pair.getMemberBytes(), streamTime))
-                .as("%s with stamp %d at %d", pair, stamp, streamTime)
+                .as("%s with timestamp %d at %d", pair, timestamp, streamTime)
                 .isEqualTo(expected);
         if (!fixture.changelog.isEmpty() && random.nextInt(8) == 0) {
             long window = getLastSection().definition().windowSeconds();
             assertThat(fixture.table
                             .getCommittedReader()
                             .contains(pair.getKeyBytes(), pair.getMemberBytes(), streamTime))
-                    .isEqualTo(committedStamp >= Math.max(committedFloor, streamTime - window));
+                    .isEqualTo(committedTimestamp >= Math.max(committedFloor, streamTime - window));
         }
         foundCount += expected ? 1 : 0;
         return expected;
@@ -143,7 +144,7 @@ class SetModelTest {
             fixture.applySealed(sealedSection);
             sealedSection = null;
             committedFloor = sealedFloor;
-            sealed.forEach((pair, stamp) -> committed.merge(pair, stamp, Math::max));
+            sealed.forEach((pair, timestamp) -> committed.merge(pair, timestamp, Math::max));
             sealed.clear();
         }
     }

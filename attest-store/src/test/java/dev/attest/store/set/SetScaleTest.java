@@ -211,12 +211,12 @@ class SetScaleTest {
         addBatches(256, 3000, batch -> batch * WINDOW / 128);
     }
 
-    private void addBatches(int batchCount, int batchSize, IntToLongFunction stampOfBatch) {
+    private void addBatches(int batchCount, int batchSize, IntToLongFunction timestampOfBatch) {
         for (int batch = 0; batch < batchCount; batch++) {
-            long stamp = stampOfBatch.applyAsLong(batch);
-            streamTime = Math.max(streamTime, stamp);
+            long timestamp = timestampOfBatch.applyAsLong(batch);
+            streamTime = Math.max(streamTime, timestamp);
             for (int index = 0; index < batchSize; index++, idCount++) {
-                fixture.getBuffer().add(createKey(idCount), createId(idCount), stamp);
+                fixture.getBuffer().add(createKey(idCount), createId(idCount), timestamp);
             }
             fixture.commit(streamTime);
             fixture.checkpoint();

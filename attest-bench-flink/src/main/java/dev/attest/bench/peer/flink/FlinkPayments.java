@@ -1,7 +1,7 @@
 package dev.attest.bench.peer.flink;
 
-import dev.attest.check.PartitioningModel;
 import dev.attest.bench.peer.PeerArguments;
+import dev.attest.check.PartitioningModel;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
@@ -41,7 +41,10 @@ public final class FlinkPayments {
                 .fromSource(createSource(properties, schema), WatermarkStrategy.noWatermarks(), "input")
                 .uid("input");
         keyByPartition(input, partitionCount)
-                .map(new PaymentFunction(Long.parseLong(properties.getProperty("payments.window.seconds")), properties.getProperty("payments.partitioner", PartitioningModel.LEARNED), partitionCount))
+                .map(new PaymentFunction(
+                        Long.parseLong(properties.getProperty("payments.window.seconds")),
+                        properties.getProperty("payments.partitioner", PartitioningModel.LEARNED),
+                        partitionCount))
                 .uid("payments")
                 .sinkTo(createSink(properties, schema))
                 .uid("output");

@@ -30,14 +30,14 @@ final class FlinkState implements PaymentState {
     }
 
     @Override
-    public long getStamp(byte[] key) {
-        Integer stamp = readEntry(seen, key);
-        return stamp == null ? Long.MIN_VALUE : Integer.toUnsignedLong(stamp);
+    public long getTimestamp(byte[] key) {
+        Integer timestamp = readEntry(seen, key);
+        return timestamp == null ? Long.MIN_VALUE : Integer.toUnsignedLong(timestamp);
     }
 
     @Override
-    public void putStamp(byte[] key, long stampSeconds, long nowSeconds) {
-        writeEntry(seen, key, (int) stampSeconds);
+    public void putTimestamp(byte[] key, long timestampSeconds, long nowSeconds) {
+        writeEntry(seen, key, (int) timestampSeconds);
     }
 
     private static <V> @Nullable V readEntry(MapState<byte[], V> map, byte[] key) {

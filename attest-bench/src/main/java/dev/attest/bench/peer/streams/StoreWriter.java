@@ -59,7 +59,7 @@ public final class StoreWriter implements AutoCloseable {
     }
 
     /** Returns the value of an ID, in the store and in its changelog. */
-    public static byte[] encodeStamp(long seconds) {
+    public static byte[] encodeTimestamp(long seconds) {
         return ByteBuffer.allocate(Integer.BYTES).putInt((int) seconds).array();
     }
 

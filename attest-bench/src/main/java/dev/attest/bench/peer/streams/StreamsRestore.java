@@ -97,7 +97,7 @@ public final class StreamsRestore implements Callable<Integer> {
                         idTopic,
                         partition,
                         StateKeys.encodeSeenKey(getBytes(row, "merchant_id"), getBytes(row, "payment_id")),
-                        StoreWriter.encodeStamp(getNumber(row, "timestamp_ms") / 1000))));
+                        StoreWriter.encodeTimestamp(getNumber(row, "timestamp_ms") / 1000))));
         readRows(
                 options.getRowFile("totals", partition),
                 row -> sender.accept(new ProducerRecord<>(

@@ -136,7 +136,7 @@ public final class StreamsSnapshot implements Callable<Integer> {
                         if (record.value() != null) {
                             ids.accept(
                                     StateKeys.decodeSeenKey(record.key()),
-                                    List.of(1000 * StreamsState.decodeStamp(record.value())));
+                                    List.of(1000 * StreamsState.decodeTimestamp(record.value())));
                         }
                     });
             OffsetAndMetadata committed = consumer.committed(Set.of(input)).get(input);

@@ -8,7 +8,7 @@ import org.apache.kafka.streams.state.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two key-value stores: the totals, and a map from payment ID to stamp. An incremental scan reads three entries per
+ * Two key-value stores: the totals, and a map from payment ID to timestamp. An incremental scan reads three entries per
  * insert and writes a tombstone for each expired one. The scan cursor is not durable and restarts at the first key.
  */
 final class StreamsState implements PaymentState {
@@ -41,20 +41,20 @@ final class StreamsState implements PaymentState {
     }
 
     @Override
-    public long getStamp(byte[] key) {
+    public long getTimestamp(byte[] key) {
         byte[] value = seen.get(key);
-        return value == null ? Long.MIN_VALUE : decodeStamp(value);
+        return value == null ? Long.MIN_VALUE : decodeTimestamp(value);
     }
 
     @Override
-    public void putStamp(byte[] key, long stampSeconds, long nowSeconds) {
-        seen.put(key, StoreWriter.encodeStamp(stampSeconds));
+    public void putTimestamp(byte[] key, long timestampSeconds, long nowSeconds) {
+        seen.put(key, StoreWriter.encodeTimestamp(timestampSeconds));
         if (++insertCount % INSERTS_PER_SCAN == 0) {
             deleteExpiredEntries(nowSeconds);
         }
     }
 
-    static long decodeStamp(byte[] value) {
+    static long decodeTimestamp(byte[] value) {
         return Integer.toUnsignedLong(ByteBuffer.wrap(value).getInt());
     }
 
@@ -62,7 +62,7 @@ final class StreamsState implements PaymentState {
         try (KeyValueIterator<byte[], byte[]> iterator = seen.range(cursor, null)) {
             for (int count = 0; count < ENTRIES_PER_SCAN && iterator.hasNext(); count++) {
                 KeyValue<byte[], byte[]> entry = iterator.next();
-                if (nowSeconds - decodeStamp(entry.value) > windowSeconds) {
+                if (nowSeconds - decodeTimestamp(entry.value) > windowSeconds) {
                     // Unlike delete(), put(key, null) does not read the previous value.
                     seen.put(entry.key, null);
                 }

@@ -24,7 +24,7 @@ public sealed interface Event {
         }
     }
 
-    /** The control topic has a new record other than a beacon; a null {@code record} is a tombstone. */
+    /** The control topic has a new record other than a leader heartbeat; a null {@code record} is a tombstone. */
     record ControlAppended(
             long offset, String key, @Nullable ControlRecord record) implements Event {}
 

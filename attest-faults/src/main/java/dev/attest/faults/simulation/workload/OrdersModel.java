@@ -41,7 +41,7 @@ final class OrdersModel implements TaskModel {
     private final NavigableMap<String, Long> items = new TreeMap<>();
     private final SortedMap<String, Long> revenue = new TreeMap<>();
     private final SortedMap<String, Visits> visits = new TreeMap<>();
-    private final Map<List<String>, Long> orderStampsMs = new LinkedHashMap<>();
+    private final Map<List<String>, Long> orderTimestampsMs = new LinkedHashMap<>();
     private final TreeSet<Due> timers = new TreeSet<>();
     private final TreeMap<Due, Long> windowsByCloseTime = new TreeMap<>();
     private final List<String> expectedSales = new ArrayList<>();
@@ -106,7 +106,7 @@ final class OrdersModel implements TaskModel {
                 sum,
                 state.getWindowValue(application.spending(), due.customer(), due.timeMs() - 3 * periodMs),
                 () -> "the window " + due));
-        orderStampsMs
+        orderTimestampsMs
                 .keySet()
                 .forEach(pair -> TaskModel.checkEqual(
                         isSeen(pair, timeMs),
@@ -172,7 +172,7 @@ final class OrdersModel implements TaskModel {
     private Object processOrder(String customer, Order order, long timestampMs) {
         boolean isNew = !isSeen(List.of(customer, order.id()), streamTimeMs) && isInWindow(timestampMs, streamTimeMs);
         if (isNew) {
-            orderStampsMs.put(List.of(customer, order.id()), timestampMs);
+            orderTimestampsMs.put(List.of(customer, order.id()), timestampMs);
         }
         long periodStartMs = timestampMs - timestampMs % periodMs;
         if (order.amount() < 0) {
@@ -202,12 +202,12 @@ final class OrdersModel implements TaskModel {
     }
 
     private boolean isSeen(List<String> pair, long timeMs) {
-        Long stampMs = orderStampsMs.get(pair);
-        return stampMs != null && isInWindow(stampMs, timeMs);
+        Long timestampMs = orderTimestampsMs.get(pair);
+        return timestampMs != null && isInWindow(timestampMs, timeMs);
     }
 
-    private boolean isInWindow(long stampMs, long timeMs) {
-        return timeMs / 1000 - stampMs / 1000 <= periodMs / 1000;
+    private boolean isInWindow(long timestampMs, long timeMs) {
+        return timeMs / 1000 - timestampMs / 1000 <= periodMs / 1000;
     }
 
     private SortedMap<String, Long> getItems(String customer) {

@@ -30,7 +30,7 @@ final class PaymentsModel implements TaskModel {
 
     private final Duration window;
     private final List<Payment> payments;
-    private final Map<SeenId, Long> stampsMs = new HashMap<>();
+    private final Map<SeenId, Long> timestampsMs = new HashMap<>();
     private final Map<String, SortedMap<String, Total>> totals = new HashMap<>();
     private long streamTimeMs;
 
@@ -101,7 +101,7 @@ final class PaymentsModel implements TaskModel {
             total = new Total(sum.longValue(), total.paymentCount() + 1);
             getTotals(payment.merchant()).put(currency, total);
             // Event time never reaches the brokers' clock, so any reading of it gives the same results.
-            stampsMs.put(
+            timestampsMs.put(
                     new SeenId(payment.merchant(), payment.id()),
                     isTimestampValid ? streamTimeMs : Scheduler.START_EPOCH_MS);
         }
@@ -111,8 +111,8 @@ final class PaymentsModel implements TaskModel {
     }
 
     private boolean isSeen(Payment payment) {
-        Long stampMs = stampsMs.get(new SeenId(payment.merchant(), payment.id()));
-        return stampMs != null && streamTimeMs / 1000 - stampMs / 1000 <= window.toSeconds();
+        Long timestampMs = timestampsMs.get(new SeenId(payment.merchant(), payment.id()));
+        return timestampMs != null && streamTimeMs / 1000 - timestampMs / 1000 <= window.toSeconds();
     }
 
     private SortedMap<String, Total> getTotals(String merchant) {

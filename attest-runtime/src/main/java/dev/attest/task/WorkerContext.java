@@ -11,7 +11,7 @@ import dev.attest.store.StateDirectory;
 import dev.attest.transfer.TransferService;
 
 /** What all tasks of a worker share. Thread-safe. */
-public record TaskContext(
+public record WorkerContext(
         WorkerSettings settings,
         Program program,
         Log log,
