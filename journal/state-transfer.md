@@ -83,18 +83,14 @@ places only 512 MiB of restoring copies on a worker, so in one run no byte arriv
 
 A copy now reports `STANDBY` at once, with a heartbeat tag that delays only planned handovers, and the warm-up follows.
 
-| 40.5 million IDs, 0.96 GB | Before | After |
+| 40.5 million IDs, 0.96 GB; medians of 5 | Before | After |
 | --- | --- | --- |
-| Until all copies have caught up, s | 18.0, 19.8; 16.8 in an earlier run | 10.1, 9.2 |
-| CPU time of the new worker, s | 15.3, 14.5 | 9.7, 8.5 |
-| Second run: background threads (writes, audit, filters) | 3.5 | 2.8 |
-| Second run: C1 and C2 | 3.7 | 2.0 |
-| Second run: TLS and the socket | 2.2 | 1.6 |
-| Second run: task thread | 2.6 | 0.8 |
-| Local `cp` and `sync`, s | 2.8 | 1.4 |
+| Until all copies have caught up, s | 12.1 (11.3 to 13.3) | 10.2 (8.8 to 11.0) |
+| CPU time of the new worker, s | 11.9 (11.0 to 12.7) | 10.0 (8.5 to 10.2) |
 
-The load average was 100 to 180, and the `cp` shows that the first series had the slower machine. The warm-up's work is
-moved, not removed: a task is protected sooner, but the worker does not get its first task much sooner.
+Both builds ran at the same time on separate cores, at a load average of about 50. An earlier pair of series, one after
+the other at 100 to 180, gave 18.9 and 9.6 s; most of that difference was the machine. The warm-up's work is moved, not
+removed: a task is protected sooner, but the worker still warms up before it gets one.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -102,8 +98,19 @@ moved, not removed: a task is protected sooner, but the worker does not get its 
 | A stopping owner ignores the warm-up | A rolling restart that follows `attest status` would move tasks to an interpreted processing path. The owner waits, unless transfers defer the warm-up |
 | `STANDBY` in heartbeats of version 1 too | They have no tag, so the coordinator would move tasks at once. They keep `RESTORING` |
 
-**The target is still missed on this machine:** 4.2 million IDs/s with 40.5 million IDs. The core is now busy for over
-90% of the time, so no wait is left to remove. Untried: reusing the arrays of responses.
+**The target is still missed on this machine:** 4.0 million IDs/s with 40.5 million IDs. The core is busy for over 90% of
+the time, so no wait is left to remove. A profile of the first 10 s, with no part that a small change would remove:
+
+| Part | Share of CPU time |
+| --- | --- |
+| C1 and C2 | 24% |
+| TLS and the socket | 19%, of which 2 points allocate the arrays of responses. Reusing them is untried |
+| Audit | 19% |
+| Control loop and Kafka clients | 10% |
+| Start and provisioning | 9% |
+| Task thread | 8% |
+| Writing and syncing | 6% |
+| Other background jobs, such as filters and merges | 3% |
 
 ## Found by the tests
 
