@@ -82,4 +82,27 @@ On the first machine, the last row was 0.089 for the release and 0.123 for f3d2e
 
 **Wrong guess:** that one cause would explain the loss, and then that it was locality.
 
-Not tried: unchecked loads of filter words (about 25 ns), young holders for a record's pending writes, which would avoid the fences (at most 30 ns, judging by the serial collector), resident dictionaries for small runs, and four generations instead of eight.
+Not tried: unchecked loads of filter words (about 25 ns), resident dictionaries for small runs, and four generations instead of eight.
+
+## A second attempt
+
+The method is the same, at load averages of 25 to 200. **The target is still missed.** Each figure is one run, and is the CPU time per event above the release's.
+
+| Build | Java 17 | Java 25 | Java 17, 20 to 30 s after a restart with 15 million IDs, profiled |
+| --- | --- | --- | --- |
+| With sampled prefetching and the key tree for scans | 10%, 8%, 7%, 7% | 20%, 11% | 23% |
+| And with the [new options of G1](collector.md#with-filters-outside-the-heap) | 3% | 18% | 19% |
+
+So the sampling and the key tree cost nothing measurable, and neither is among the top methods of a profile. With 9 million merchants the first build needed 15% more. On idle machines, `attest bench throughput`, which starts from 20 million IDs, was 15 to 27% slower in four runs without the new options. The profile after a restart has no more reads than the release's, and 25 to 70% more compilation; most other code is 10 to 20% slower, for an unknown reason.
+
+On Java 25 with the serial collector, the task thread's excess is about 270 ns: 155 for the records, 35 to seal and apply, and 80 for the steps of tasks, maintenance and stacks that the profiler could not walk.
+
+| Attempt, all reverted | Result |
+| --- | --- |
+| Young holders for every reference that a record assigns, and a step of a waiting backlog task every 200 ms | The fences left the profile, but three runs took 1 to 4% more. A fence probably only waits for stores that would stall a later load |
+| Fewer `dontinline` commands | Nothing on Java 17, and 2% more on 25 |
+| Higher inlining limits | The task thread saves 30 ns, and C2 takes 110 more |
+| `UseAVX=2` without partial inlining of array copies | 4% more |
+| Compact object headers on Java 25 | Nothing |
+
+**A trap:** the profiler itself adds 10 to 15%, which first looked like a gain of the one variant that ran without it.

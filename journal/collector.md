@@ -40,3 +40,26 @@ ignore the variable.
 
 `./attest bench` now removes `JAVA_OPTS` from the environment of its JVM. To measure workers with other options, give
 `--launcher` a script that sets them. G1's share of the CPU time in those runs was not measured separately.
+
+## With filters outside the heap
+
+**Problem.** The launcher [changed to G1](off-heap.md), whose barriers [slow a backlog](backlog-regression.md). The failure timeout is now 300 ms, and the target for a pause is 50 ms.
+
+**Decision.** G1 stays, with `MaxTenuringThreshold=1` and without safepoint polls in counted loops. The release's serial collector had both properties. **No variant meets 50 ms.**
+
+Four workers drained backlogs side by side, with 100,000 or 9 million merchants; some then rebuilt their state. Equal variants differ by about 4%. A core counts as contended if other processes took a tenth of it or more.
+
+| Variant | CPU per event against G1 | Longest young pause of a run, ms | Full collections, ms | Longest pause on a contended core, ms |
+| --- | --- | --- | --- | --- |
+| G1 with a goal of 20 ms | | 69 to 104; 79 to 181 with 9 million merchants | None | 252 |
+| **The same with the two options** | 4%, 4% and 6% less on Java 17; 0%, 0% and 6% more on 25 | 69 to 90; 97 and 101 with 9 million merchants | None | Not run |
+| G1 with at most 64 or 128 MB young | Collection takes 100 to 150 ns instead of 20 to 75 | 74, 96 | None | 152 to 208 |
+| G1 with at least 200 MB young | 4% and 5% more | 139, 156 | None | Not run |
+| Serial, 48 to 100 MB young, arrays from 256 KB pretenured | 2 to 5% less | 52 to 151 | 40 to 135, every 3 to 8 s | 204 |
+| The same with 150 to 200 MB young, also only after the first full collection | 2 to 6% less | 138 | 64 to 105 | 490 |
+| Serial, 300 MB young, arrays from 1 MB pretenured | 2% more | 198 | None in a minute | Not run |
+| Parallel with one thread and 100 MB young, on Java 25 | 6% less | 103 | 110 | Not run |
+
+A small live heap does not make a full collection short: 200 MB take about 65 ms, and 550 MB about 80. They recur for as long as a backlog or a rebuild lasts, which is when a worker has just taken over tasks. G1's long pauses come while the heap's used size reaches new highs, so they are probably page faults.
+
+Without the polls, the longest time to reach a safepoint with 9 million merchants was 7 ms, as with them. The collector changed neither the CPU time at 2,500 events/s (0.088 to 0.101 cores with G1, 0.088 with the serial collector, 0.069 for the release) nor the time to the first result. The two options left a restart at 1.6 to 1.9 s.
