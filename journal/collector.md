@@ -52,7 +52,7 @@ Four workers drained backlogs side by side, with 100,000 or 9 million merchants;
 | Variant | CPU per event against G1 | Longest young pause of a run, ms | Full collections, ms | Longest pause on a contended core, ms |
 | --- | --- | --- | --- | --- |
 | G1 with a goal of 20 ms | | 69 to 104; 79 to 181 with 9 million merchants | None | 252 |
-| **The same with the two options** | 4%, 4% and 6% less on Java 17; 0%, 0% and 6% more on 25 | 69 to 90; 97 and 101 with 9 million merchants | None | Not run |
+| **The same with the two options** | 4%, 4% and 6% less on Java 17; 0%, 0% and 6% more on 25 | 69 to 90; 97 to 146 with 9 million merchants | None | Not run |
 | G1 with at most 64 or 128 MB young | Collection takes 100 to 150 ns instead of 20 to 75 | 74, 96 | None | 152 to 208 |
 | G1 with at least 200 MB young | 4% and 5% more | 139, 156 | None | Not run |
 | Serial, 48 to 100 MB young, arrays from 256 KB pretenured | 2 to 5% less | 52 to 151 | 40 to 135, every 3 to 8 s | 204 |
@@ -63,3 +63,5 @@ Four workers drained backlogs side by side, with 100,000 or 9 million merchants;
 A small live heap does not make a full collection short: 200 MB take about 65 ms, and 550 MB about 80. They recur for as long as a backlog or a rebuild lasts, which is when a worker has just taken over tasks. G1's long pauses come while the heap's used size reaches new highs, so they are probably page faults.
 
 Without the polls, the longest time to reach a safepoint with 9 million merchants was 7 ms, as with them. The collector changed neither the CPU time at 2,500 events/s (0.088 to 0.101 cores with G1, 0.088 with the serial collector, 0.069 for the release) nor the time to the first result. The two options left a restart at 1.6 to 1.9 s.
+
+With 9 million merchants, the two options gained nothing in one run: 4,967 ns per event against 4,803 without them and 4,340 for the release. The rebuilds took 31.4, 32.1 and 30.8 s, with longest pauses of 142, 130 and 133 ms.
