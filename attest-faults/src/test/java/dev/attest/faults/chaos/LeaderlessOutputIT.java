@@ -40,7 +40,10 @@ class LeaderlessOutputIT {
             ChildProcess worker = job.startWorker();
             job.waitForRunningTasks(status -> true);
             separateOutput(admin, job.getOutputTopic());
-            job.startLoad(load -> load.setRate(500));
+            // A new leader can refuse a new producer's first batch and accept its second. The first then stays out of
+            // sequence until it expires.
+            job.startLoad(
+                    load -> load.setRate(500).addClientProperties(Map.of("max.in.flight.requests.per.connection", 1)));
             waitUntil("a result", () -> job.checkResults().getCorrectCount() > 0);
 
             List<ChildProcess> outputBrokers = OUTPUT_BROKERS.stream()
