@@ -42,7 +42,7 @@ public interface Processor<K, V> {
     /**
      * For an {@link InputMode#PRIORITY} input, returns a serialized value that {@link #process} ignores, or null. The task
      * appends it, with a null key and timestamp 0, to prove where the partition ends. With null it asks the leader and
-     * the other replicas, which takes two more round trips and needs no Write ACL.
+     * the other replicas, which takes two round trips and needs no Write ACL.
      */
     default byte @Nullable [] createBarrier() {
         return null;

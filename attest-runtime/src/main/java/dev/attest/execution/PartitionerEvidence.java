@@ -84,10 +84,6 @@ final class PartitionerEvidence {
         return candidates.isEmpty();
     }
 
-    boolean agreesWith(Partitioner partitioner) {
-        return candidates.contains(partitioner);
-    }
-
     boolean isFull() {
         return keyHashes.size() >= MAX_KEY_COUNT;
     }

@@ -11,7 +11,8 @@ import dev.attest.store.io.TaggedFields.Tag;
 import java.util.List;
 
 /**
- * The payload of a {@link ControlRecord.LeaderHeartbeatRecord}: a format version and the components in declaration order, as {@link WireWriter} writes them.
+ * The payload of a {@link ControlRecord.LeaderHeartbeatRecord}: a format version and the components in
+ * declaration order, as {@link WireWriter} writes them.
  * The term and the request ID are the upper and lower 32 bits of one integer, which a release without terms passes on.
  *
  * @param succession the coordinator, which wrote it, and then its backups

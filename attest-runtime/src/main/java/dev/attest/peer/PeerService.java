@@ -5,7 +5,7 @@ public enum PeerService {
     /** Reads a key of a task's committed state. */
     QUERY(1, false),
 
-    /** Pins, lists and releases the files of a checkpoint. */
+    /** Pins a checkpoint, and renews or releases the pin. */
     CHECKPOINT(2, false),
 
     /** Reads a range of a pinned file. */

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Computes where each task and its standbys should be.  It keeps no state.
+ * Computes where each task and its standbys should be. It keeps no state.
  *
  * <p>It edits the stored target to lower a lexicographic cost: missing copies and shared zones ({@link StandbyCost}), then
  * uneven load ({@link LoadCost}), then brokers per worker ({@link BrokerCost}). No edit raises an earlier term, so the

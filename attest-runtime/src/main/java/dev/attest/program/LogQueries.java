@@ -17,7 +17,7 @@ public interface LogQueries {
 
     /**
      * Gives an offset above that of every acknowledged record of {@code partition}. That is the offset of an appended
-     * record with {@code barrierValue}, or, if that is null, the end that a leader reports whom the other replicas confirm.
+     * record with {@code barrierValue}, or, if that is null, the end offset from a leader that its followers confirm.
      */
     Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue);
 

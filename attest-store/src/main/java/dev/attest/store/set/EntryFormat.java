@@ -37,10 +37,6 @@ record EntryFormat(long minTimestamp, int keyBits, int headerBytes) {
         return minTimestamp + (header >>> (Members.KIND_BITS + keyBits));
     }
 
-    long clearTimestamp(long header) {
-        return header & ((1L << (Members.KIND_BITS + keyBits)) - 1);
-    }
-
     /** Returns a dictionary code or {@link RunCursor#INLINE_KEY}. */
     int getKeyCode(long header) {
         return ((int) header >>> Members.KIND_BITS & ((1 << keyBits) - 1)) - 1;

@@ -45,9 +45,6 @@ public final class BrokerConnections implements AutoCloseable {
     /** For a caller that can then select another broker, or whose next call continues the handshake. */
     public static final long CONNECT_TIMEOUT_MS = 500;
 
-    /** Covers TLS and SASL handshakes with a bootstrap server and then with the broker, on a slow network. */
-    public static final long MAX_CONNECT_TIMEOUT_MS = 8_000;
-
     /** The setting under which the clients of one log share a {@link SilenceTimer}. */
     public static final String SILENCE_TIMER = "attest.internal.silence.timer";
 

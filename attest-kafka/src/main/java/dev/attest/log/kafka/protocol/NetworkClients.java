@@ -86,8 +86,7 @@ final class NetworkClients {
             @Override
             protected boolean doConnect(SocketChannel channel, InetSocketAddress address) throws IOException {
                 // Otherwise the kernel delivers a request that has timed out, such as a leader heartbeat, long after a
-                // partition
-                // heals.
+                // partition heals.
                 channel.setOption(StandardSocketOptions.SO_LINGER, 0);
                 return super.doConnect(channel, address);
             }
