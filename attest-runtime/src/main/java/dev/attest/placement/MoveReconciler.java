@@ -224,6 +224,10 @@ final class MoveReconciler {
                 owner.id().equals(current.owner()) && assignment.task.unchangedMs() >= settings.releaseTimeoutMs();
         List<Long> offsets = new ArrayList<>();
         for (Logged<Claim> claim : assignment.task.control().claims()) {
+            if (assignment.task.control().halt() != null && claim.value().placementOffset() < 0) {
+                // A recovery command sends no heartbeats. If it has died, the next command fences it.
+                continue;
+            }
             WorkerView holder = cluster.getWorker(claim.value().worker());
             if (!holder.equals(owner)
                     && (holder.hasFailed()

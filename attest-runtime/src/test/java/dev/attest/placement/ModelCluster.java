@@ -3,6 +3,7 @@ package dev.attest.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
@@ -47,6 +48,7 @@ final class ModelCluster {
 
     final Random random;
     final Map<WorkerId, Worker> workers = new LinkedHashMap<>();
+    final Map<Integer, Halt> halts = new TreeMap<>();
     final Placement[] placements;
     final double[] weights;
     final int[] leaders;
@@ -102,6 +104,14 @@ final class ModelCluster {
         return worker;
     }
 
+    /** Adds the claim of a recovery command, which sends no heartbeats and has no placement. */
+    void addOperatorClaim(int partition) {
+        Worker operator = addWorker("", 1);
+        operator.status = Status.GONE;
+        claims.get(partition)
+                .add(new Logged<>(new Claim(partition, createUuid(), createUuid(), operator.id, -1), nextOffset++));
+    }
+
     private UUID createUuid() {
         return new UUID(random.nextLong(), random.nextLong());
     }
@@ -116,7 +126,7 @@ final class ModelCluster {
         List<TaskView> tasks = IntStream.range(0, placements.length)
                 .mapToObj(i -> new TaskView(
                         i,
-                        new TaskControl(new Logged<>(placements[i], 1), List.copyOf(claims.get(i)), null),
+                        new TaskControl(new Logged<>(placements[i], 1), List.copyOf(claims.get(i)), halts.get(i)),
                         isReleaseOverdue ? limits.releaseTimeoutMs() : limits.acquisitionTimeoutMs(),
                         weights[i],
                         new TaskView.Brokers(leaders[i], replicaMasks[i], Set.of(leaders[i]))))

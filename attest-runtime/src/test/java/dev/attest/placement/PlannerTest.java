@@ -2,6 +2,7 @@ package dev.attest.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.WorkerId;
 import dev.attest.placement.ModelCluster.Worker;
@@ -286,6 +287,19 @@ class PlannerTest {
         cluster.addWorkers(1);
 
         assertThat(cluster.applyPlan()).isEmpty();
+    }
+
+    @Test
+    void revokesClaimOfRecoveryCommandOnlyAfterTheHaltEnds() {
+        ModelCluster cluster = startCluster(1, 1, 1, 0);
+        cluster.halts.put(0, new Halt(0, "the input diverged"));
+        cluster.addOperatorClaim(0);
+
+        assertThat(cluster.computePlan(true)).isEmpty();
+        cluster.halts.clear();
+        assertThat(cluster.computePlan(false))
+                .singleElement()
+                .satisfies(placement -> assertThat(placement.revokedClaims()).hasSize(1));
     }
 
     @Test
