@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.faults.simulation.history.Coverage;
@@ -11,6 +12,7 @@ import dev.attest.faults.simulation.invariant.DiskHoldsNoUncommittedId;
 import dev.attest.faults.simulation.invariant.Invariant;
 import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.TraceableIds;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
@@ -31,17 +33,34 @@ class InvariantTest {
 
     @Test
     void diskScanFindsAnUncommittedId() {
-        Invariant invariant = new DiskHoldsNoUncommittedId(history, workload, new Coverage());
-        List<String> ids = Stream.generate(() -> new String(
-                                workload.createInput(0, Workload.START_TIME_MS).value(), UTF_8)
-                        .split("\"", -1)[3])
+        for (String id : generateTraceableIds()) {
+            assertThatThrownBy(() -> scanFile(id.getBytes(UTF_8))).hasMessageContaining("unnamed.run holds " + id);
+        }
+    }
+
+    @Test
+    void bitFlipTurnsNoIdIntoAnother() {
+        for (String id : generateTraceableIds()) {
+            for (int bitIndex = 0; bitIndex < id.length() * Byte.SIZE; bitIndex++) {
+                byte[] content = id.getBytes(UTF_8);
+                content[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+                assertThatCode(() -> scanFile(content)).doesNotThrowAnyException();
+            }
+        }
+    }
+
+    private List<String> generateTraceableIds() {
+        return Stream.generate(
+                        () -> workload.createInput(0, Workload.START_TIME_MS).value())
+                .flatMap(value -> TraceableIds.findIds(value).stream())
                 .limit(50)
                 .toList();
-        String text = ids.stream().filter(id -> !id.contains("-")).findFirst().orElseThrow();
+    }
+
+    private void scanFile(byte[] content) {
         StateDisk disk = StateDisk.createEmpty(1);
-        disk.device().writeFile(StateDisk.DIRECTORY.resolve("0/unnamed.run"), text.getBytes(UTF_8));
-        assertThatThrownBy(() -> invariant.check(new Event.Crashed("worker", disk, false)))
-                .hasMessageContaining("unnamed.run holds");
+        disk.device().writeFile(StateDisk.DIRECTORY.resolve("0/unnamed.run"), content);
+        new DiskHoldsNoUncommittedId(history, workload, new Coverage()).check(new Event.Crashed("worker", disk, false));
     }
 
     @Test

@@ -80,6 +80,12 @@ class SimulationTest {
         assertThat(traces).doesNotHaveDuplicates();
     }
 
+    /** The seed flips a bit of a transferred ID, and a power loss undoes the deletion of the refused file. */
+    @Test
+    void corruptTransferIsNotReportedAsAnUncommittedWrite() {
+        assertThat(Campaign.runSeeds(21_000_268, 1).failures()).isEmpty();
+    }
+
     /** Returns the names of what the seeds reached. */
     private static Set<String> runSeeds(long firstSeed) {
         Campaign.Result result = Campaign.runSeeds(firstSeed, SEED_COUNT);

@@ -8,12 +8,16 @@ import java.util.List;
 /** Creates IDs that a scan of raw bytes can find. The store keeps them as text, whereas it packs UUIDs. */
 public final class TraceableIds {
     private static final String PREFIX = "pay_Zq7x";
-    private static final int LENGTH = PREFIX.length() + 2 * Integer.BYTES;
+    private static final int SERIAL_DIGIT_COUNT = 7;
+    private static final int LENGTH = PREFIX.length() + SERIAL_DIGIT_COUNT + 1;
 
     private TraceableIds() {}
 
+    /** Appends a check digit to {@code serial}, so that an injected bit flip cannot turn one ID into another. */
     static String createId(int serial, int paddingLength) {
-        return PREFIX + HexFormat.of().toHexDigits(serial) + "x".repeat(paddingLength);
+        String digits = HexFormat.of().toHexDigits(serial, SERIAL_DIGIT_COUNT);
+        int digitSum = digits.chars().map(HexFormat::fromHexDigit).sum();
+        return PREFIX + digits + HexFormat.of().toLowHexDigit(digitSum) + "x".repeat(paddingLength);
     }
 
     /** Returns the IDs in {@code content}, without their padding. A block boundary or a torn write can hide one. */
