@@ -289,6 +289,9 @@ final class PeerCopySource {
             transfer.close();
             transfer = null;
             copy.setTransferProgress(null);
+        }
+        // Also without a transfer, whose constructor can throw after openReceiver.
+        if (reservedBytes > 0) {
             context.diskSpace().releaseBytes(reservedBytes);
             reservedBytes = 0;
         }

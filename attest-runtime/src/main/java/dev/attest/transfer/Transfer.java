@@ -49,12 +49,13 @@ public final class Transfer implements AutoCloseable {
         Offer offer = Offer.decode(response);
         receiver = receiverFactory.apply(offer.manifest());
         try {
+            // The stream holds no resource before its first poll, whereas the check opens a cursor.
+            stream = new ChunkStream(client, receiver);
             check = new OfferCheck(offer, receiver.getCommit(), changelog);
         } catch (RuntimeException e) {
             receiver.close();
             throw e;
         }
-        stream = new ChunkStream(client, receiver);
         lastProgressMs = scheduling.getNowMs();
         lastRenewalMs = lastProgressMs;
     }

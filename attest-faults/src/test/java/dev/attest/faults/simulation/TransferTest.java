@@ -163,6 +163,29 @@ class TransferTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void invalidOfferReleasesItsDiskReservation() {
+        taskCount = 1;
+        responseFilter = (service, response) -> {
+            if (service == PeerService.CHECKPOINT && response.length > 0 && failedCount == 0) {
+                // The anchor's offset must exceed the commit's.
+                Bytes.putLong(response, 0, 0);
+            }
+            return response;
+        };
+        startSource();
+        producer.stop();
+        runFor(60_000);
+        getMachine(1).getDisk().device().setCapacityBytes(getSourceBytes() * 3 / 2);
+        startTarget(UNLIMITED);
+        runUntil(() -> getMachine(1).getProcess() != null);
+        getMachine(1).getProcess().getConnection().setMaxLatencyMs(100);
+        runFor(20_000);
+
+        assertThat(failedCount).isEqualTo(1);
+        assertCopiesAreComplete(1);
+    }
+
+    @Test
     void emptyCopyWaitsForDiskSpaceWithoutRebuilding() {
         taskCount = 1;
         startSource();
