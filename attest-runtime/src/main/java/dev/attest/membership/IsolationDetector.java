@@ -9,9 +9,11 @@ import org.apache.kafka.common.TopicPartition;
  * one slow broker, so it first asks others. Any response ends the silence. Thread-safe.
  */
 final class IsolationDetector {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
     private final MembershipContext context;
-    private long firstProbeMs = Long.MIN_VALUE / 2;
-    private long isolatedMs = Long.MIN_VALUE / 2;
+    private long firstProbeMs = NEVER;
+    private long isolatedMs = NEVER;
     private boolean hasProbedAll;
 
     IsolationDetector(MembershipContext context) {
@@ -24,6 +26,8 @@ final class IsolationDetector {
         long silenceMs = context.log().getSilenceMs();
         long probeTimeoutMs = getFailureTimeoutMs() / 3;
         if (silenceMs < probeTimeoutMs) {
+            // nowMs and silenceMs are separate clock readings, so the next condition can miss a prompt response.
+            firstProbeMs = NEVER;
             return 0;
         } else if (firstProbeMs <= nowMs - silenceMs) {
             firstProbeMs = nowMs;

@@ -44,7 +44,18 @@ class IsolationTest {
     @ParameterizedTest
     @MethodSource(SEEDS)
     void silentBrokerRaisesNoSuspicionWhileAnotherAnswers(int seed) {
+        assertSilentBrokerRaisesNoSuspicion(seed, /* silenceSkewMs= */ 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void promptlyAnsweredProbeDoesNotCountForTheNextSilence(int seed) {
+        assertSilentBrokerRaisesNoSuspicion(seed, /* silenceSkewMs= */ 5);
+    }
+
+    private void assertSilentBrokerRaisesNoSuspicion(int seed, long silenceSkewMs) {
         ModelApplication application = startApplication(seed, 6);
+        application.findOrdinaryWorker().silenceSkewMs = silenceSkewMs;
         List<?> targets = List.of(ModelApplication.TOPICS.getHeartbeat(), ModelApplication.TOPICS.getControl());
         application.findOrdinaryWorker().log.getConnection().setRoutesDown(route -> targets.contains(route.target()));
         application.scheduler.runFor(700);

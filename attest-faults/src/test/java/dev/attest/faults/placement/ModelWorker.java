@@ -74,6 +74,9 @@ final class ModelWorker extends Loop {
     boolean canFence = true;
     long controlAppendDelayMs;
 
+    /** Added to a positive {@link Log#getSilenceMs}, as if it were read this long after the worker's clock. */
+    long silenceSkewMs;
+
     /** When it was cut off from each broker that it cannot reach. */
     final Map<Integer, Long> cutTimesMs = new HashMap<>();
 
@@ -226,17 +229,21 @@ final class ModelWorker extends Loop {
     /** Returns a log whose offset requests fail for a changelog partition on a broker that this worker cannot reach. */
     private Log createProbedLog() {
         return (Log) Proxy.newProxyInstance(
-                Log.class.getClassLoader(),
-                new Class<?>[] {Log.class},
-                (proxy, method, arguments) -> method.getName().equals("getOffsets")
-                                && arguments[0] instanceof TopicPartition partition
-                                && partition.topic().equals(ModelApplication.TOPICS.getChangelog())
-                                && cutTimesMs.containsKey(application.getLeader(partition.partition()))
-                        ? CompletableFuture.failedFuture(new LogException("unreachable", null))
-                        : method.getName().equals("describeTopics")
-                                ? ((CompletableFuture<?>) method.invoke(log, arguments))
-                                        .thenApply(result -> application.replaceLeaders((LogDescription) result))
-                                : method.invoke(log, arguments));
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("getOffsets")
+                            && arguments[0] instanceof TopicPartition partition
+                            && partition.topic().equals(ModelApplication.TOPICS.getChangelog())
+                            && cutTimesMs.containsKey(application.getLeader(partition.partition()))) {
+                        return CompletableFuture.failedFuture(new LogException("unreachable", null));
+                    }
+                    return switch (method.getName()) {
+                        case "describeTopics" ->
+                            ((CompletableFuture<?>) method.invoke(log, arguments))
+                                    .thenApply(result -> application.replaceLeaders((LogDescription) result));
+                        case "getSilenceMs" -> log.getSilenceMs() == 0 ? 0 : log.getSilenceMs() + silenceSkewMs;
+                        default -> method.invoke(log, arguments);
+                    };
+                });
     }
 
     /** Returns a log whose appends to the control topic start {@link #controlAppendDelayMs} late. */
