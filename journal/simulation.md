@@ -27,6 +27,7 @@ None gave a wrong result. The first 1,000 seeds found no violation of the four p
 | A worker that began to read heartbeats during a broker outage became coordinator, and evicted a peer for the stall that the outage had caused | A placement test, after a change to the simulated log reshuffled its seeds; then 9 of 450 seeds | No eviction before a coordinator has watched for a progress timeout: 0 of 450 |
 | After an unsafe setting at the first start was corrected, a task appended its barrier before the identity record had been written. If that worker then died, every later one took the changelog for a sign of a lost control topic | `HaltsOnlyOnDamage`, 3 of 29,109 | The fault ends only once the identity is registered. The first guess, that compaction had moved the identity past a reader's end offset, was wrong: the trace had no identity record at all |
 | A task without an owner was not given to the only worker left, for 5 minutes after that worker's disk had been full | `EveryInputGetsItsResult`, 1 of 29,109 | The last resort for a failed owner also covers an absent one |
+| A healthy worker kept reporting that it was cut off from Kafka, and refuting the suspicions. `IsolationDetector` subtracted the silence from a separate clock reading, so a promptly answered probe seemed to belong to the next silence. No task moved | `PlacementSettles`, seeds 19300194, 20300100 and 20900196, all with a failure timeout of 90 ms | The probe is forgotten once the silence ends |
 
 ## Holes found in the simulation
 
