@@ -1,13 +1,10 @@
 package dev.attest.recovery;
 
-import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The commits of a damaged changelog that continue a disk's commit. Their hashes prove it, so they count wherever they
@@ -17,21 +14,16 @@ final class Descendants {
     private final ChangelogSource source;
     private final int partition;
     private final CommitHeader anchor;
-    private long startOffset;
-    private CommitHeader newest;
+    private final long startOffset;
+    private final CommitHeader newest;
 
-    /** {@code lastCommit} is the log's. */
-    Descendants(ChangelogSource source, int partition, CommitPoint onDisk, @Nullable CommitHeader lastCommit) {
+    Descendants(ChangelogSource source, int partition, CommitHeader anchor) {
         this.source = source;
         this.partition = partition;
-        anchor = onDisk.header();
-        OffsetRange range = source.getOffsets(partition);
-        startOffset = Math.max(range.start(), Math.min(range.end(), onDisk.offset()));
+        this.anchor = anchor;
+        // After a lost tail, neither the anchor's offset nor the log's last sequence number bounds the search.
+        startOffset = source.getOffsets(partition).start();
         newest = readCommits(commit -> {});
-        if (lastCommit != null && lastCommit.sequence() > newest.sequence() && startOffset > range.start()) {
-            startOffset = range.start();
-            newest = readCommits(commit -> {});
-        }
     }
 
     /** Returns the last descendant, or the disk's commit if it has none. */

@@ -86,7 +86,8 @@ public final class Reseed {
             boolean mayRepeatResults) {
         log.getSource().useSchemaOf(partition, content.commit().header());
         CommitHeader last = log.findFinalCommit(partition);
-        Descendants descendants = new Descendants(log.getSource(), partition, content.commit(), last);
+        Descendants descendants =
+                new Descendants(log.getSource(), partition, content.commit().header());
         CommitHeader newest = descendants.getNewest();
         boolean isAtLastCommit = last != null && last.hash().equals(newest.hash());
         InputProgress progress = isAtLastCommit

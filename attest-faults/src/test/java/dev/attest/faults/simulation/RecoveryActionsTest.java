@@ -16,12 +16,14 @@ import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
+import dev.attest.store.engine.TaskInspector;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +144,33 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         environment.cluster().append(new ProducerRecord<>(topic, 0, null, last.value()));
         machine.setEnabled(true);
         stopWorker();
+
+        runAction(olderDisk, RecoveryActionsTest::reseedTask);
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void reseedAppliesDescendantsAtLowerOffsetsThatAnOlderCommitFollows() {
+        String topic = environment.getTopics().getChangelog();
+        SimulatedPartition changelog = environment.getPartition(topic, 0);
+        long diskOffset = new TaskInspector(olderDisk.device().mount(), StateDisk.DIRECTORY)
+                .inspectTask(0)
+                .content()
+                .commit()
+                .offset();
+        var older = changelog.readCommitted(0).stream()
+                .filter(record -> record.key() == null && record.value() != null && record.offset() < diskOffset)
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+        var descendants = changelog.readCommitted(diskOffset + 1);
+        changelog.loseTail(older.offset());
+        Stream.concat(descendants.stream(), Stream.of(older))
+                .forEach(record ->
+                        environment.cluster().append(new ProducerRecord<>(topic, 0, record.key(), record.value())));
+        publishHalt();
 
         runAction(olderDisk, RecoveryActionsTest::reseedTask);
         runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
