@@ -78,6 +78,11 @@ public final class LogMonitor implements AutoCloseable {
         return controlFault != null ? controlFault : fault;
     }
 
+    /** Returns whether the view of the control topic can lack placements and claims because reading has failed. */
+    public boolean hasControlFault() {
+        return control.getFault() != null;
+    }
+
     /** Returns since when {@link #getFault} has not been null, or {@link Long#MAX_VALUE}. */
     public long getFaultSinceMs() {
         return faultSinceMs;

@@ -89,7 +89,10 @@ final class ProgressWatch {
                     blocker.durationMs(),
                     blocker.isMovable());
         }
-        if (blocker == null || !isOwner) {
+        // A worker that cannot read the control topic can be the owner in a placement that it has not read.
+        boolean canBeOwner = isOwner
+                || (report.phase() == PhaseName.HALTED && context.monitor().hasControlFault());
+        if (blocker == null || !canBeOwner) {
             pendingSinceMs = Long.MAX_VALUE;
             stall = null;
         } else {

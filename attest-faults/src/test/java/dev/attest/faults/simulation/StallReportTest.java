@@ -122,6 +122,15 @@ class StallReportTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void everyCopyReportsItsHaltWhileTheControlTopicIsUnreadable() {
+        startWorkers(2, 1);
+        environment.cluster().createTopic(environment.getTopics().getControl().topic(), 1, 1 << 20);
+        runFor(NoStallIsSilent.TIMEOUT_MS);
+
+        assertThat(listCauses(0)).containsExactly(Stall.Cause.HALTED, Stall.Cause.HALTED);
+    }
+
+    @Test
     void idleTasksReportNeitherAStallNorALag() {
         startWorkers(2, 1);
         producer.stop();
