@@ -30,3 +30,5 @@ The first 78 runs had 16 failures. Six were the foreign text. The others had one
 A later seed moved an input position backwards after a reseed, and the first guess blamed the checker. The product was wrong: a lost tail ended inside a commit of several parts, and the reader skipped the record that failed, which began the next commit. A disk without that commit then counted as the newest, so its input was processed again. With such tails forced, 9 of 60 seeds fail if the reader resumes after that record, and none if it resumes at it.
 
 Seed 21300337 lost a commit in a reseed. The changelog had lost its tail, and the running owner wrote commit 194 at a lower offset than its parent, which the disks had. The commit's schema was in the lost tail, so `move-input`, run out of order, could not decode it and appended a commit with sequence number 184. `reseed` searched below the disk's offset only if the log's last sequence number exceeded the disk's, so it missed commit 194 and deleted it. It now always searches from the log start, at the cost of reading the task's retained changelog twice.
+
+Open, from reading the code: a reseed from an older disk that lacks that schema also skips the commit as unreadable, and deletes it. Only the consumer group's offsets can refuse this, so the runbook says to begin with the newest disk. A fix would make `reseed` and `move-input` refuse a log that ends in a commit without its schema.
