@@ -88,6 +88,58 @@ Both versions ran at once, each on its own brokers. Each worker shared its core 
 | 30 minutes | cf5b364 | 0.54, 7.3, 13.9 | 0 |
 | | e229a88 | 0.52, 8.5, **38.9** | **10** |
 
-**The long run misses the target.** For about four minutes, other work raised the load average to 150 to 320. Both clusters' controllers timed out, and the longest stall, 46 s, was a wait for brokers that did not answer or had lost their partitions. One run cannot tell whether the new version made that worse. It needs repeating on a machine without other work.
+**The long run misses the target.** For about four minutes, other work raised the load average to 150 to 320. Both clusters' controllers timed out, and the longest stall, 46 s, was a wait for brokers that did not answer or had lost their partitions. One run cannot tell whether the new version made that worse.
 
 Two tasks moved and returned at the end of that overload, after broker probes. The other moves came from the only wrong verdict, on a silence of 366 ms; its tasks were back after 3 s. There were 89 refuted suspicions.
+
+### Without other work
+
+The same disturbances on a 32-core machine that ran nothing else: four clusters of eight cores side by side for 450 s, first cf5b364 and then 981353e2. All results were correct. During the soaks no task moved, no session ended and no worker was declared down.
+
+| Version | p50, p99, p99.9 in ms | Longest wait, s | Refutations, set-up included | Packets dropped | Results |
+| --- | --- | --- | --- | --- | --- |
+| cf5b364 | 435, 1,239, 1,559 | 1.92 | | 49,429 | 4,069,803 |
+| | 469, 1,391, 1,839 | 2.50 | | 45,861 | 4,101,380 |
+| | 539, 1,479, 1,839 | 2.34 | | 46,275 | 4,104,782 |
+| | 439, 1,327, 1,703 | 2.04 | | 46,723 | 4,055,313 |
+| 981353e2 | 407, 1,127, 1,479 | 2.05 | 24 | 44,010 | 3,886,004 |
+| | 445, 1,111, 1,367 | 1.65 | 21 | 39,242 | 3,818,454 |
+| | 415, 1,151, 1,567 | 1.94 | 22 | 45,585 | 3,906,633 |
+| | 423, 1,127, 1,471 | 1.76 | 24 | 47,493 | 3,895,839 |
+
+- The host was busier for the new version: the virtual CPUs waited 1,348 s for it, against 26 s.
+- Two new processes were logged as down with a closed or silent peer port, about 30 s before their soaks. The benchmark stops all workers after the fill at about that time. That is the likely cause, but it was not verified.
+- The new version used half as much CPU again: 0.076 against 0.051 cores per worker.
+- Four short runs cannot show an effect that needs more than 7.5 minutes, and they do not explain the result under overload above.
+
+## 5 GB per worker
+
+334 million imported IDs, with the [method and command of the manual](../docs/performance.md#stalls), on a machine that ran nothing else. The two rates of d5b32b44 ran at once on its halves, and then cf5b364 beside Kafka Streams. For lack of disk space, the brokers of d5b32b44 at 25,000 events/s and those of Kafka Streams kept their logs in tmpfs. Workers always used the disk. The time limit shortened the series of cf5b364. No injection failed, and none is left out.
+
+| System | Events/s | Fault | Stalls in order, s |
+| --- | --- | --- | --- |
+| d5b32b44 | 2,500 | Kill | 0.182; 0.172; 0.142; 0.138; 0.140; 0.167; 0.141; 0.141; 0.136; 0.144 |
+| | | Coordinator | 0.152; 0.163; 0.144; 0.211; 0.146; 0.179; 0.133; 0.160; 0.169; 0.151 |
+| | | Pause | 0.467; 0.428; 0.385; 0.417; 0.465; 0.501; 0.436; 0.443; 0.446; 0.375 |
+| | 25,000 | Kill | 0.185; 0.198; 0.162; 0.154; 0.153; 0.143; 0.191; 0.152; 0.147; 0.159 |
+| | | Coordinator | 0.200; 0.140; 0.173; 0.154; 0.152; 0.180; 0.191; 0.152; 0.172; 0.150 |
+| | | Pause | 0.479; 0.453; 0.455; 0.446; 0.555; 0.520; 0.392; 0.408; 0.480; 0.417 |
+| cf5b364 | 2,500 | Kill | 0.987; 0.981; 0.978; 0.983; 1.05; 1.05; 0.968; 0.951; 0.951; 1.04 |
+| | | Coordinator | 1.09; 0.992; 1.08; 1.07; 1.08; 1.08; 1.09; 1.09; 1.10 |
+| | | Pause | 0.939; 1.04; 0.943; 1.07; 1.04; 0.951; 0.974; 0.933 |
+| | 25,000 | Kill | 0.996; 1.08; 1.02; 1.00; 1.00; 1.09; 1.00 |
+| | | Coordinator | 1.05; 1.05; 1.11; 1.02; 1.23; 1.03; 1.11 |
+| | | Pause | 0.979; 0.981; 0.999; 0.965; 0.995; 1.07 |
+| Kafka Streams | 2,500 | Kill | 6.54; 6.90; 6.78; 7.33; 7.06; 6.65; 6.81; 6.89; 6.70; 7.79 |
+| | | Pause | 6.96; 7.39; 6.82; 7.56; 6.59; 6.77; 6.95; 6.75; 6.77; 7.74 |
+
+| Run | R, ms | GB per worker | Correct results, with no violation |
+| --- | --- | --- | --- |
+| d5b32b44, 2,500 | 4.4 | 5.25 to 5.67 | 3,137,262 |
+| d5b32b44, 25,000 | 6.6 | 5.29 to 5.88 | 32,944,825 |
+| cf5b364, both rates | 8.2; 2.7 | 4.92 to 5.59 | 25,098,724 |
+| Kafka Streams | 7.2 | 8.81 | 3,350,818 |
+
+**A pause misses its median by 40 to 55 ms,** and its worst value by 5 ms at 25,000 events/s. An injection took about 13 s and restarted its victim, so most victims must have been in their first minute, when the timeout is 50 ms longer. `--min-victim-age-seconds 70` would exclude that, but was not run at this size.
+
+In eight acquisitions from four of the slowest kills, the claim was done after 6 to 15 ms, the fence after 21 to 56 ms, the verification after 37 to 63 ms and the first commit after 57 to 80 ms.
