@@ -31,4 +31,6 @@ A later seed moved an input position backwards after a reseed, and the first gue
 
 Seed 21300337 lost a commit in a reseed. The changelog had lost its tail, and the running owner wrote commit 194 at a lower offset than its parent, which the disks had. The commit's schema was in the lost tail, so `move-input`, run out of order, could not decode it and appended a commit with sequence number 184. `reseed` searched below the disk's offset only if the log's last sequence number exceeded the disk's, so it missed commit 194 and deleted it. It now always searches from the log start, at the cost of reading the task's retained changelog twice.
 
-Open, from reading the code: a reseed from an older disk that lacks that schema also skips the commit as unreadable, and deletes it. Only the consumer group's offsets can refuse this, so the runbook says to begin with the newest disk. A fix would make `reseed` and `move-input` refuse a log that ends in a commit without its schema.
+A reseed from an older disk that lacks that schema also skipped the commit as unreadable, and deleted it. Only the consumer group's offsets could prevent this, and they lag. Now `reseed` skips such a disk unless it has `--repeat-results`, and `move-input` refuses a log that ends in a commit without its schema. The reader records that commit's offset, because it throws no exception if the schema's offset is outside the log. The search also resumes at that offset: it used to resume at the commit's last part, from which even a disk with the schema cannot decode it.
+
+Open: `repin` and `resume` append a commit after a recreated input without this check, which matters only if the changelog has lost its tail as well.

@@ -25,6 +25,7 @@ public final class CommitReader implements AutoCloseable {
     private long position;
     private long firstOffset;
     private long readBytes;
+    private long undecodedOffset = -1;
     private @Nullable Barrier barrier;
     private boolean hasPassedBarrier;
     private boolean recyclesBatches;
@@ -91,6 +92,11 @@ public final class CommitReader implements AutoCloseable {
         return (long) ((double) readBytes / Math.max(1, position - startOffset) * Math.max(0, getLag()));
     }
 
+    /** Returns the offset of the last commit read if its schema was missing, or -1. */
+    public long getUndecodedOffset() {
+        return undecodedOffset;
+    }
+
     public long getReadBytes() {
         return readBytes;
     }
@@ -142,6 +148,7 @@ public final class CommitReader implements AutoCloseable {
                 CommittedRecord commit = readRecord(batch.records(), nextIndex++);
                 if (commit != null && commit.offset() >= firstOffset) {
                     schemaSearch = SchemaSearch.ENDED;
+                    undecodedOffset = -1;
                     return commit;
                 }
             }
@@ -170,6 +177,7 @@ public final class CommitReader implements AutoCloseable {
                     decoder.addPart(offset, new ByteReader(records.getArray(), start, start + length));
             return decoded == null ? null : new CommittedRecord(decoded.record(), decoded.offset());
         } catch (MissingSchemaException e) {
+            undecodedOffset = Math.max(undecodedOffset, e.getRecordOffset());
             if (schemaSearch != SchemaSearch.FAILED && offset >= firstOffset) {
                 throw e;
             }

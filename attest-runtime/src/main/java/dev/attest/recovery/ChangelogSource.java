@@ -109,6 +109,14 @@ public final class ChangelogSource implements AutoCloseable {
         return last.get();
     }
 
+    /** Returns the offset of a commit with a missing schema that follows the last readable commit, or -1. */
+    long findUndecodedLastCommit(int partition) {
+        CommittedRecord last = findLastCommit(partition, 0, UnreadableRecords.SKIP);
+        long startOffset = last == null ? getOffsets(partition).start() : last.offset();
+        long undecodedOffset = readCommits(partition, startOffset, 0, UnreadableRecords.SKIP, commit -> {});
+        return last == null || undecodedOffset > startOffset ? undecodedOffset : -1;
+    }
+
     /**
      * Reads the commits after that of {@code copy}.
      *
@@ -159,21 +167,29 @@ public final class ChangelogSource implements AutoCloseable {
         readCommits(partition, startOffset, minimumEnd, UnreadableRecords.THROW, action);
     }
 
-    void readCommits(
+    /** Returns the highest offset of a commit that a read could not decode without its schema, or -1. */
+    long readCommits(
             int partition,
             long startOffset,
             long minimumEnd,
             UnreadableRecords unreadable,
             Consumer<CommittedRecord> action) {
+        long undecodedOffset = -1;
         for (long offset = startOffset; ; ) {
             CommitReader commits = new CommitReader(openChangelog(partition), offset);
             Optional.ofNullable(knownHeaders.get(partition)).ifPresent(commits::useSchemaOf);
             try (commits) {
                 readToEnd(partition, commits, minimumEnd, action);
-                return;
+                return Math.max(undecodedOffset, commits.getUndecodedOffset());
             } catch (LogDamageException e) {
                 if (unreadable == UnreadableRecords.THROW) {
                     throw e;
+                }
+                undecodedOffset = Math.max(undecodedOffset, commits.getUndecodedOffset());
+                if (undecodedOffset > offset) {
+                    // A new reader starts with the disk's schema, and needs the commit's first part.
+                    offset = undecodedOffset;
+                    continue;
                 }
                 // The record that has failed can be the first part of a commit that follows a torn one.
                 offset = Math.max(offset + 1, commits.getPosition() - 1);

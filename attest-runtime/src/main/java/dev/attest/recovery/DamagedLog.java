@@ -197,6 +197,17 @@ public final class DamagedLog implements AutoCloseable {
         return last == null ? null : last.record().getHeader();
     }
 
+    /** Returns the cause and the remedy if the task's last commit lacks its schema, or null. Call {@link #findFinalCommit} first. */
+    @Nullable
+    String describeMissingSchema(int partition) {
+        long offset = source.findUndecodedLastCommit(partition);
+        return offset < 0
+                ? null
+                : "the changelog has lost the schema of its last commit, at offset " + offset
+                        + ". Reseed from the newest disk, which has that schema. If no disk has it,"
+                        + " 'reseed --repeat-results' discards the commit, and its input gets results again";
+    }
+
     /** Prints {@code description}, an imperative phrase, and runs {@code change} unless this is a dry run. */
     void applyChange(String description, Runnable change) {
         changeCount++;

@@ -22,7 +22,8 @@ public final class MoveInput {
      * Moves each input to its offset in {@code requested}, or else to the first retained record that its task has not read.
      *
      * @param keepsOffsets whether the operator states that a topic of another or an unknown ID has the same offsets
-     * @throws IllegalStateException after the other moves, if that record is unknown for an input
+     * @throws IllegalStateException if a task's last commit lacks its schema, or, after the other moves, if that record
+     *     is unknown for an input
      */
     public static void movePositions(
             DamagedLog log, List<Integer> partitions, Map<String, Long> requested, boolean keepsOffsets) {
@@ -30,6 +31,11 @@ public final class MoveInput {
         List<String> unknown = new ArrayList<>();
         for (int partition : partitions) {
             CommitHeader last = log.findFinalCommit(partition);
+            String missingSchema = log.describeMissingSchema(partition);
+            if (missingSchema != null) {
+                throw new IllegalStateException(
+                        "cannot move the input of task " + partition + ", because " + missingSchema);
+            }
             InputProgress progress = last == null ? InputProgress.INITIAL : FormerPositions.getProgress(log, last);
             if (!progress.positions().keySet().containsAll(requested.keySet())) {
                 throw new IllegalArgumentException(

@@ -86,6 +86,11 @@ public final class Reseed {
             boolean mayRepeatResults) {
         log.getSource().useSchemaOf(partition, content.commit().header());
         CommitHeader last = log.findFinalCommit(partition);
+        String missingSchema = mayRepeatResults ? null : log.describeMissingSchema(partition);
+        if (missingSchema != null) {
+            log.printLine("Task " + partition + ": skipped, because " + missingSchema);
+            return;
+        }
         Descendants descendants =
                 new Descendants(log.getSource(), partition, content.commit().header());
         CommitHeader newest = descendants.getNewest();

@@ -19,6 +19,7 @@ import dev.attest.recovery.SetAside;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -177,6 +178,71 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
 
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void reseedSkipsADiskThatLacksTheSchemaOfTheLastCommit() {
+        byte[] lastPart = loseSchemaOfLastCommit();
+
+        runAction(olderDisk, RecoveryActionsTest::reseedTask);
+        assertThat(environment
+                        .getPartition(environment.getTopics().getChangelog(), 0)
+                        .readCommitted(0))
+                .anyMatch(record -> Arrays.equals(record.value(), lastPart));
+
+        runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void moveInputIsRefusedUntilAReseedDiscardsTheCommitWithoutASchema() {
+        loseSchemaOfLastCommit();
+        Consumer<DamagedLog> moveInput = log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 0L), false);
+
+        assertThatThrownBy(() -> runAction(olderDisk, moveInput))
+                .hasMessageContainingAll("schema", "newest disk", "--repeat-results");
+
+        runAction(olderDisk, log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, true));
+        runAction(olderDisk, moveInput);
+    }
+
+    /** Loses every commit of a new session but the last one, which is appended again in two parts. Returns the last part. */
+    private byte[] loseSchemaOfLastCommit() {
+        // The older disk ends in a commit of move-input, whose schema has no stores.
+        producer.appendToAll();
+        publishHalt();
+        long inputEnd = environment.getPartition(input, 0).getOffsets().end();
+        runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false));
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        machine.setEnabled(true);
+        runFor(60_000);
+        stopWorker();
+        olderDisk = machine.getDisk().copy(3);
+
+        String topic = environment.getTopics().getChangelog();
+        SimulatedPartition changelog = environment.getPartition(topic, 0);
+        long sessionStart = changelog.getOffsets().end();
+        assertThat(countResultsOfOneMoreInput()).isOne();
+        producer.appendToAll();
+        runFor(1_000);
+        producer.appendToAll();
+        stopWorker();
+        byte[] last = changelog.readCommitted(sessionStart).stream()
+                .filter(record -> record.key() == null && record.value() != null)
+                .reduce((earlier, later) -> later)
+                .orElseThrow()
+                .value();
+        changelog.loseTail(sessionStart);
+        // A part begins with the format version, its index and the count of remaining parts.
+        byte[] firstPart = {last[0], 0, 1, last[3]};
+        byte[] lastPart = Arrays.copyOfRange(last, 1, last.length);
+        System.arraycopy(new byte[] {last[0], 1, 0}, 0, lastPart, 0, 3);
+        environment.cluster().append(new ProducerRecord<>(topic, 0, null, firstPart));
+        environment.cluster().append(new ProducerRecord<>(topic, 0, null, lastPart));
+        publishHalt();
+        return lastPart;
     }
 
     @Test
