@@ -74,6 +74,11 @@ without transaction verification. Both need an administrator's rights. Publishin
 | Longest wait after kill -9, with a timeout of 2,000 ms | 2,285 | 2,180 |
 | Of that, fence and recovery | 102 | 49 |
 
+On 160 machines and twelve brokers, beside an input of 400,000 events/s (R = 37 ms), the direct mode had 8,192,000 correct
+outputs, a p50 of 166 ms and a p99 of 372 ms, and the broker processes used 3.6 cores each. The product had 295 and 745 ms
+and 4.1 cores there, at R = 48 ms. The prototype's transaction mode gave no usable figure: it ran first, on an output topic
+without any write so far, and 96 owners stopped before it ended, with a fifth of the outputs missing and none wrong.
+
 ## Recommendation
 
 Keep transactions: a repeated, older total is a wrong answer, and the gain is only time. Reconsider if Kafka gets an

@@ -60,6 +60,9 @@ one broker needed 168 ms for an append. Only neighboring rows compare.
 With 1,000 workers, about seven of eight requests to begin a transaction were refused because its predecessor was still
 queued. The first attempt now waits for half the known delay, and the interval grows by a quarter instead of an eighth.
 
+In [the release's run](cluster-runs.md) the p50, p99 and p99.9 were 295, 745 and 1,000 ms at R = 48 ms, with 122 µs of broker
+CPU per event. cf5b364 had 410, 1,400 and 1,800 ms at R = 40 ms on the same machines, with 111 µs.
+
 ## The floor
 
 Fetching takes 0.4 R, producing 1.7 R, ending 1 R and unqueued markers about 1.5 R. That is 4.6 R with a period of zero,
