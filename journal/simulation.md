@@ -28,6 +28,7 @@ None gave a wrong result. The first 1,000 seeds found no violation of the four p
 | After an unsafe setting at the first start was corrected, a task appended its barrier before the identity record had been written. If that worker then died, every later one took the changelog for a sign of a lost control topic | `HaltsOnlyOnDamage`, 3 of 29,109 | The fault ends only once the identity is registered. The first guess, that compaction had moved the identity past a reader's end offset, was wrong: the trace had no identity record at all |
 | A task without an owner was not given to the only worker left, for 5 minutes after that worker's disk had been full | `EveryInputGetsItsResult`, 1 of 29,109 | The last resort for a failed owner also covers an absent one |
 | A healthy worker kept reporting that it was cut off from Kafka, and refuting the suspicions. `IsolationDetector` subtracted the silence from a separate clock reading, so a promptly answered probe seemed to belong to the next silence. No task moved | `PlacementSettles`, seeds 19300194, 20300100 and 20900196, all with a failure timeout of 90 ms | The probe is forgotten once the silence ends |
+| An owner's last commit landed at offset 0 of a recreated changelog, with a schema offset from the former topic. `CommitReader` moved forward to that offset, the end of the log, so `recover repin` timed out on every attempt | `RunbookStepsSucceed`, seed 122400253 on c59794fc | The schema search never moves past the commit, and reports a gap |
 
 ## Holes found in the simulation
 
@@ -46,6 +47,15 @@ Mutations that survived 2,000 seeds, a line coverage report and reading the runt
 - The coordinator avoids a copy for 5 minutes after disk errors. The first timeout for a settled placement was also 5 minutes. It is now 10 in a run with a halted copy, and a separate limit of 90 s applies to processing.
 - An overloaded configuration drained its backlog in more than 90 s. The limit now applies to the time without a shrinking backlog, and one of 5 minutes to the whole.
 - An I/O error while a worker lists its directory at start-up ends the process with that error, as one while opening it does.
+
+## Seeds that still fail
+
+Both exceed a liveness timeout on c59794fc. Both passed in a diagnostic run with every `Simulation.await` timeout extended by 600 s. The committed timeouts are unchanged.
+
+| Seed | Property | Cause |
+| --- | --- | --- |
+| 124200350 | `EveryInputGetsItsResult` | A slow final rebuild. One worker replays about 250 commits for each of five tasks, at 2 per second and task, with memtables of 200 bytes and background jobs delayed by up to 300 ms. The tasks are `ACQUIRING` and apply commits throughout. They run after 116 to 123 s, the first one 14 s after the timeout, which counts only processed input as progress |
+| 123000108 | `PlacementSettles` | Slow transfers to new standbys. They are limited to 20,000 bytes/s per worker, and one response in 30 has a flipped bit, also after the faults have stopped. The last standby is ready 10 s after the timeout. Every task has a running owner, and no input is unprocessed. Open: that standby's first transfer failed only about 300 s after its restore began, and the retry finished a checkpoint of 17,653 bytes in 918 ms. The rate limit alone does not explain that. The pauses for an overloaded worker are an untested guess |
 
 ## Known limit
 

@@ -123,7 +123,8 @@ public final class CommitReader implements AutoCloseable {
             schemaSearch = SchemaSearch.READING_BACK;
             position = e.getRecordOffset();
             firstOffset = position;
-            moveCursor(e.getSchemaOffset());
+            // After a loss of offsets, the schema offset can exceed the record's. The second read then reports the gap.
+            moveCursor(Math.min(e.getSchemaOffset(), position));
         }
         return poll();
     }

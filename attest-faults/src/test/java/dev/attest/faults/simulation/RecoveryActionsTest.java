@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
@@ -16,7 +17,10 @@ import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
+import dev.attest.store.CommitRecordDecoder;
+import dev.attest.store.MissingSchemaException;
 import dev.attest.store.engine.TaskInspector;
+import dev.attest.store.io.ByteReader;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -243,6 +247,44 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         environment.cluster().append(new ProducerRecord<>(topic, 0, null, lastPart));
         publishHalt();
         return lastPart;
+    }
+
+    /** The last commit lands at offset 0 of a recreated changelog, whose end offset equals its schema offset. */
+    @Test
+    void repinReadsPastACommitWhoseSchemaOffsetIsAfterIt() {
+        // The commit of move-input has another schema, so the next session writes its own at a positive offset.
+        producer.appendToAll();
+        publishHalt();
+        long inputEnd = environment.getPartition(input, 0).getOffsets().end();
+        runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false));
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+        producer.appendToAll();
+        stopWorker();
+
+        String changelog = environment.getTopics().getChangelog();
+        var records = environment.getPartition(changelog, 0).readCommitted(0);
+        var barrier = records.stream()
+                .filter(record -> record.key() != null)
+                .findFirst()
+                .orElseThrow();
+        byte[] lastCommit = records.get(records.size() - 1).value();
+        long schemaOffset = catchThrowableOfType(
+                        MissingSchemaException.class,
+                        () -> new CommitRecordDecoder().addPart(0, new ByteReader(lastCommit, 0, lastCommit.length)))
+                .getSchemaOffset();
+        assertThat(schemaOffset).isPositive();
+        environment.cluster().createTopic(changelog, 1, 1 << 20);
+        environment.cluster().append(new ProducerRecord<>(changelog, 0, null, lastCommit));
+        for (long offset = 1; offset < schemaOffset; offset++) {
+            environment.cluster().append(new ProducerRecord<>(changelog, 0, barrier.key(), barrier.value()));
+        }
+
+        runAction(machine.getDisk(), Repin::replaceIdentity);
+        runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        assertThat(countResultsOfOneMoreInput()).isOne();
     }
 
     @Test
