@@ -12,6 +12,11 @@ import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
 import dev.attest.payments.Payments;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.TaskReport;
+import dev.attest.store.TaskReport.StoreContent;
+import dev.attest.store.engine.TaskInspector;
+import dev.attest.store.io.LocalFileSystem;
 import dev.attest.task.Verdict;
 import dev.attest.task.WorkerListener;
 import java.io.File;
@@ -25,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,8 +42,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** Workers in this JVM start and stop many times, so that whatever they leak accumulates where it can be measured. */
 class TaskChurnIT {
     private static final Duration WINDOW = Duration.ofDays(7);
+    private static final int MEMORY_BUDGET_BYTES = 16 << 20;
 
-    private record Resources(long memoryBytes, int threadCount, long stateDescriptorCount, long otherDescriptorCount) {}
+    /** A windowed set merges any {@code mergeFanIn} runs that each have fewer entries than this. */
+    private static final int SMALL_RUN_ENTRY_COUNT = 4096;
+
+    private record Resources(long memoryBytes, int threadCount, long nonTaskDescriptorCount) {}
 
     @TempDir
     static Path directory;
@@ -88,10 +98,13 @@ class TaskChurnIT {
             // Each margin is below one leaked store, thread or file per move.
             assertThat(after.memoryBytes()).isLessThan(before.memoryBytes() + (16 << 20));
             assertThat(after.threadCount()).isLessThan(before.threadCount() + 8);
-            // Each handover checkpoints, so the runs of a task grow in number until they merge.
-            assertThat(after.stateDescriptorCount()).isLessThan(before.stateDescriptorCount() + 5L * partitionCount);
-            assertThat(after.otherDescriptorCount()).isLessThan(before.otherDescriptorCount() + 16);
+            assertThat(after.nonTaskDescriptorCount()).isLessThan(before.nonTaskDescriptorCount() + 16);
             job.stopLoad();
+            job.checkResults();
+            // The inputs of a small merge stay open until the next checkpoint, up to checkpointIntervalMs later.
+            await().atMost(Duration.ofMinutes(2))
+                    .pollInterval(Duration.ofSeconds(1))
+                    .untilAsserted(() -> assertTaskFilesAreBounded(job));
             job.resendAndCheck();
         }
     }
@@ -115,7 +128,7 @@ class TaskChurnIT {
                 "application.id", job.getApplicationId(),
                 "state.dir", job.getStateDirectory(index).toString(),
                 "num.standby.replicas", 0,
-                "memory.budget.bytes", 16 << 20));
+                "memory.budget.bytes", MEMORY_BUDGET_BYTES));
         return Attest.start(
                 Payments.createApplication(job.getInputTopic(), job.getOutputTopic(), WINDOW),
                 config,
@@ -140,8 +153,40 @@ class TaskChurnIT {
         return new Resources(
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() + bufferBytes,
                 ManagementFactory.getThreadMXBean().getThreadCount(),
-                listOpenFiles().filter(file -> file.startsWith(directory)).count(),
-                listOpenFiles().filter(file -> !file.startsWith(directory)).count());
+                listOpenFiles()
+                        .filter(file -> IntStream.range(0, job.getPartitionCount())
+                                .noneMatch(partition -> file.startsWith(job.getTaskDirectory(0, partition))))
+                        .count());
+    }
+
+    /** Asserts that no task has more open files than its manifest names, or more runs than its merge policies leave. */
+    private static void assertTaskFilesAreBounded(PaymentsJob job) {
+        List<Path> openFiles = listOpenFiles().toList();
+        TaskInspector inspector = new TaskInspector(
+                new LocalFileSystem(), job.getStateDirectory(0).resolve(job.getApplicationId()));
+        for (int partition = 0; partition < job.getPartitionCount(); partition++) {
+            TaskReport.Content content = inspector.inspectTask(partition).content();
+            List<StoreContent> stores = content == null ? List.of() : content.stores();
+            Path taskDirectory = job.getTaskDirectory(0, partition);
+            assertThat(openFiles.stream().filter(file -> file.startsWith(taskDirectory)))
+                    .as("open files of task %d, whose manifest has %s", partition, stores)
+                    .hasSizeLessThanOrEqualTo(
+                            stores.stream().mapToInt(StoreContent::fileCount).sum());
+            for (StoreContent store : stores) {
+                assertThat((long) store.fileCount())
+                        .as("runs of task %d in %s", partition, store)
+                        .isLessThanOrEqualTo(computeMaxRunCount(store));
+            }
+        }
+    }
+
+    /** Returns the run count above which a merge of {@code store} is due, whatever the sizes of its runs. */
+    private static long computeMaxRunCount(StoreContent store) {
+        int fanIn = StoreOptions.forMemoryBudget(MEMORY_BUDGET_BYTES).mergeFanIn();
+        return switch (store.definition().kind()) {
+            case WINDOWED_SET -> fanIn - 1 + store.entryCount() / SMALL_RUN_ENTRY_COUNT;
+            case KEY_VALUE -> 4L * fanIn;
+        };
     }
 
     private static Stream<Path> listOpenFiles() {
