@@ -13,7 +13,8 @@ final class KnownBugExtension implements InvocationInterceptor {
     @Override
     public void interceptTestMethod(
             Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context) {
-        requireFailure(invocation, method.getExecutable().getAnnotation(KnownBug.class).value());
+        requireFailure(
+                invocation, method.getExecutable().getAnnotation(KnownBug.class).value());
     }
 
     @Override

@@ -95,10 +95,12 @@ public final class UpgradeCoordinator {
     }
 
     private void raiseLevel() {
-        if (control.getFeatureLevel() != FeatureLevel.LATEST
-                && UpgradeStatus.listLevelBlockers(control).isEmpty()) {
-            LOGGER.info("Raising the feature level to {}, which all workers support", FeatureLevel.LATEST.getNumber());
-            reconciler.append(new ControlRecord.Level(FeatureLevel.LATEST));
+        int supported = control.getRoster().listMembers().stream()
+                .mapToInt(Member::maxLevel)
+                .reduce(FeatureLevel.LATEST.getNumber(), Math::min);
+        if (supported > control.getFeatureLevel().getNumber() && !control.isLevelHeld()) {
+            LOGGER.info("Raising the feature level to {}, which all workers support", supported);
+            reconciler.append(new ControlRecord.Level(FeatureLevel.fromNumber(supported)));
         }
     }
 

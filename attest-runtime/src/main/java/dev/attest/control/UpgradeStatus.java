@@ -35,7 +35,7 @@ public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
     }
 
     /** Returns why the feature level may not rise to the latest one. */
-    static List<String> listLevelBlockers(ControlView control) {
+    private static List<String> listLevelBlockers(ControlView control) {
         List<String> blockers = new ArrayList<>();
         if (control.isLevelHeld()) {
             blockers.add("is held until 'attest upgrade release'");

@@ -114,7 +114,7 @@ public record Heartbeat(
 
     /** Encodes it in the highest version that {@code level} permits. Version 1 omits the tagged fields. */
     byte[] encode(FeatureLevel level) {
-        WireWriter writer = new WireWriter(level.getNumber());
+        WireWriter writer = new WireWriter(level.getFormatVersion());
         return writer.writeWorker(worker)
                 .writeLong(uptimeMs)
                 .writeEnum(state)
@@ -206,8 +206,8 @@ public record Heartbeat(
      * @throws UnsupportedFormatException if it has a newer format version or an unknown required field
      */
     public static Heartbeat decode(byte @Nullable [] value) {
-        WireReader reader =
-                new WireReader("heartbeat", value == null ? new byte[0] : value, FeatureLevel.LATEST.getNumber());
+        WireReader reader = new WireReader(
+                "heartbeat", value == null ? new byte[0] : value, FeatureLevel.LATEST.getFormatVersion());
         WorkerId worker = reader.readWorker();
         long uptimeMs = reader.readLong();
         State state = reader.readEnum(State.class);

@@ -36,7 +36,7 @@ public record LeaderHeartbeat(
     }
 
     ControlRecord.LeaderHeartbeatRecord encode(FeatureLevel level) {
-        WireWriter writer = new WireWriter(level.getNumber());
+        WireWriter writer = new WireWriter(level.getFormatVersion());
         if (!probedTasks.isEmpty()) {
             writer.writeTagged(
                     PROBED_TASKS, field -> field.writeList(probedTasks, partition -> field.writeLong(partition)));
@@ -56,7 +56,7 @@ public record LeaderHeartbeat(
      */
     public static LeaderHeartbeat decode(ControlRecord.LeaderHeartbeatRecord leaderHeartbeat) {
         WireReader reader =
-                new WireReader("leader heartbeat", leaderHeartbeat.payload(), FeatureLevel.LATEST.getNumber());
+                new WireReader("leader heartbeat", leaderHeartbeat.payload(), FeatureLevel.LATEST.getFormatVersion());
         List<WorkerId> succession = reader.readList(reader::readWorker);
         int workerCount = reader.readCount();
         long epochMs = reader.readLong();

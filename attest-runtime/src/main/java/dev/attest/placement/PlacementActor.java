@@ -39,7 +39,7 @@ public final class PlacementActor implements Actor, AutoCloseable {
             byte[] value = record.value();
             if (value == null
                     || (value.length > 0
-                            && value[0] < context.control().getFeatureLevel().getNumber())) {
+                            && value[0] < context.control().getFeatureLevel().getFormatVersion())) {
                 return;
             }
             try {

@@ -5,10 +5,13 @@ public enum FeatureLevel {
     /** Only what a release of format version 1 can read, so that a rollback to it works. */
     LEVEL_1(1),
     /** Format version 2, whose records end in tagged fields. */
-    LEVEL_2(2);
+    LEVEL_2(2),
+
+    /** Format version 2, with records and attributes that a worker of level 2 would ignore. No such worker runs a task. */
+    LEVEL_3(3);
 
     /** The highest level that this release supports. */
-    public static final FeatureLevel LATEST = LEVEL_2;
+    public static final FeatureLevel LATEST = LEVEL_3;
 
     private final int number;
 
@@ -16,9 +19,13 @@ public enum FeatureLevel {
         this.number = number;
     }
 
-    /** Returns the level's number, which is also the highest format version that it permits. */
     public int getNumber() {
         return number;
+    }
+
+    /** Returns the number of the highest format version that this level permits. */
+    public int getFormatVersion() {
+        return FormatVersion.forFeatureLevel(number).getNumber();
     }
 
     public boolean isAtLeast(FeatureLevel other) {

@@ -2,6 +2,7 @@ package dev.attest.testkit;
 
 import static dev.attest.store.FeatureLevel.LEVEL_1;
 import static dev.attest.store.FeatureLevel.LEVEL_2;
+import static dev.attest.store.FeatureLevel.LEVEL_3;
 import static dev.attest.testkit.DeploymentTest.defineDeduplication;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,12 +30,12 @@ class FeatureLevelTest {
     private final Deployment deployment = new Deployment(1, "input", "output");
 
     @Test
-    void newApplicationStartsAtLevel2WhichNoLaterRecordLowers() {
+    void newApplicationStartsAtLevel3WhichNoLaterRecordLowers() {
         deployment.deploy(SHORT_WINDOW, 0);
-        assertLevel(LEVEL_2);
+        assertLevel(LEVEL_3);
         appendRecord(new ControlRecord.Level(LEVEL_1));
         appendRecord(new ControlRecord.LevelHold());
-        assertLevel(LEVEL_2);
+        assertLevel(LEVEL_3);
     }
 
     @Test
@@ -47,18 +48,30 @@ class FeatureLevelTest {
         assertLevel(LEVEL_1);
         assertThat(deployment.countRunningTasks(0)).isEqualTo(Deployment.TASK_COUNT);
         assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
-                .containsExactly("Feature level 2 waits for [abcdef01]");
+                .containsExactly("Feature level 3 waits for [abcdef01]");
         appendTombstone(ControlRecord.Member.createVersion1(VERSION_1_WORKER));
-        assertLevel(LEVEL_2);
+        assertLevel(LEVEL_3);
     }
 
     @Test
-    void placementOfAVersion1CoordinatorIsIgnoredAtLevel2() {
+    void placementOfAVersion1CoordinatorIsIgnoredAboveLevel1() {
         deployment.deploy(SHORT_WINDOW, 0);
         var placement = deployment.readControl().getTask(0).placement();
         startVersion1Worker(SHORT_WINDOW);
-        assertLevel(LEVEL_2);
+        assertLevel(LEVEL_3);
         assertThat(deployment.readControl().getTask(0).placement()).isEqualTo(placement);
+    }
+
+    @Test
+    void levelRisesOnlyAsFarAsEveryWorkerSupports() {
+        var level2Worker = new ControlRecord.Member(new WorkerId(new UUID(3, 3), new UUID(4, 4)), "old", 2, null);
+        appendRecord(new ControlRecord.LevelHold());
+        deployment.deploy(SHORT_WINDOW, 0);
+        appendRecord(level2Worker);
+        appendTombstone(new ControlRecord.LevelHold());
+        assertLevel(LEVEL_2);
+        appendTombstone(level2Worker);
+        assertLevel(LEVEL_3);
     }
 
     @Test
@@ -67,7 +80,7 @@ class FeatureLevelTest {
         deployment.deploy(SHORT_WINDOW, 0, 1);
         assertLevel(LEVEL_1);
         appendTombstone(new ControlRecord.LevelHold());
-        assertLevel(LEVEL_2);
+        assertLevel(LEVEL_3);
     }
 
     @Test

@@ -67,7 +67,7 @@ final class LogObserver implements SimulatedCluster.Listener {
                 && !topics.outputs().contains(record.topic())
                 && record.value().length > 0
                 && !Arrays.equals(record.value(), LogDamage.FOREIGN_TEXT.getBytes(StandardCharsets.UTF_8))
-                && record.value()[0] > featureLevel.getNumber()) {
+                && record.value()[0] > featureLevel.getFormatVersion()) {
             environment
                     .recorder()
                     .recordViolation(

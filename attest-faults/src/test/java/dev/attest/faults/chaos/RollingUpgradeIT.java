@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades from the previous release under load, rolls back, upgrades again, and checks as {@link ChaosIT} does. */
+/** Upgrades from 0.1.0 under load, rolls back, upgrades again, and checks as {@link ChaosIT} does. */
 class RollingUpgradeIT {
     private static final int LOAD_DURATION_MS = 2_000;
 
@@ -33,9 +33,22 @@ class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
+    PreviousRelease getRelease() {
+        return PreviousRelease.VERSION_0_1_0;
+    }
+
+    /** Returns the halt of that release's worker above its feature level. */
+    String getRefusalPattern() {
+        return "(has format version 2|identity is not registered yet)";
+    }
+
+    private String describeOldLevel() {
+        return "Feature level: " + getRelease().getFeatureLevel();
+    }
+
     @Test
     void upgradeWithFaultsKeepsEveryPromise() throws Exception {
-        previousLauncher = PreviousRelease.buildLauncher();
+        previousLauncher = getRelease().buildLauncher();
         try (LocalCluster cluster = LocalCluster.start(directory, 3, BrokerOptions.createForTests());
                 PaymentsJob job = new PaymentsJob(
                         cluster, directory, "upgrade", ChaosIT.PARTITION_COUNT, Duration.ofDays(7), ChaosIT.WORKLOAD)) {
@@ -72,13 +85,13 @@ class RollingUpgradeIT {
         checkAfterLoad(job);
         injectFaults(job, 0);
         injectFaults(job, 1);
-        assertThat(runUpgradeCommand(job, "hold")).contains("Feature level: 1", "Feature level 2 waits for");
+        assertThat(runUpgradeCommand(job, "hold")).contains(describeOldLevel(), "Feature level 3 waits for");
         for (int index = 1; index < workers.size(); index++) {
             replaceWorker(index, Installation.getLauncher());
             checkAfterLoad(job);
         }
         assertThat(runUpgradeCommand(job, "remove", "--absent"))
-                .contains("Feature level: 1", "is held")
+                .contains(describeOldLevel(), "is held")
                 .doesNotContain("waits for");
     }
 
@@ -101,10 +114,13 @@ class RollingUpgradeIT {
         oldWorker.pause();
         job.waitForRunningTasks(status -> status.workers().size() < workers.size());
         Thread.sleep(2 * LOAD_DURATION_MS);
-        assertThat(runUpgradeCommand(job, "show")).contains("Feature level: 1", "absent, up to level 1");
+        assertThat(runUpgradeCommand(job, "show"))
+                .contains(
+                        describeOldLevel(),
+                        "absent, up to level " + getRelease().getFeatureLevel());
         runUpgradeCommand(job, "remove", "--absent");
         ClusterAdmin.waitUntil(
-                "feature level 2", () -> runUpgradeCommand(job, "show").contains("Feature level: 2"));
+                "feature level 3", () -> runUpgradeCommand(job, "show").contains("Feature level: 3"));
         job.checkResults();
 
         int logLength = oldWorker.readLog().length();
@@ -120,8 +136,7 @@ class RollingUpgradeIT {
         // Any other halt fails the final check of the logs.
         oldWorker.kill();
         Files.writeString(
-                oldWorker.getLogFile(),
-                oldWorker.readLog().replaceAll(": HALT: .*(has format version 2|identity is not registered yet)", ""));
+                oldWorker.getLogFile(), oldWorker.readLog().replaceAll(": HALT: .*" + getRefusalPattern(), ""));
         replaceWorker(0, Installation.getLauncher());
         checkAfterLoad(job);
         injectFaults(job, 1);

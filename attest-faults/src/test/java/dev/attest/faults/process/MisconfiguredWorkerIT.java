@@ -51,7 +51,9 @@ class MisconfiguredWorkerIT {
     @ParameterizedTest
     @ValueSource(strings = {"current", "previous"})
     void swappedInputAndOutputAreRefused(String firstRelease) throws Exception {
-        Path launcher = firstRelease.equals("current") ? Installation.getLauncher() : PreviousRelease.buildLauncher();
+        Path launcher = firstRelease.equals("current")
+                ? Installation.getLauncher()
+                : PreviousRelease.VERSION_0_1_0.buildLauncher();
         try (PaymentsJob job = createJob("swapped-" + firstRelease)) {
             job.startWorker(launcher);
             job.sendEvents(1_000);

@@ -8,15 +8,28 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The last release of format version 1. */
-public final class PreviousRelease {
+/** The releases from which an application can be upgraded. */
+public enum PreviousRelease {
+    VERSION_0_1_0("cf5b364e2bac98644184c8d4dc44abaea423886e", 1),
+    VERSION_0_2_0("39d07dc70a91e8e1e4039fb3ed197213456e6129", 2);
+
     private static final int NO_HISTORY_EXIT_CODE = 3;
 
-    private PreviousRelease() {}
+    private final String commit;
+    private final int featureLevel;
+
+    PreviousRelease(String commit, int featureLevel) {
+        this.commit = commit;
+        this.featureLevel = featureLevel;
+    }
+
+    public int getFeatureLevel() {
+        return featureLevel;
+    }
 
     /** Returns its launcher. Without the Git history, skips the test unless {@code upgrade.isRequired} is set, as in CI. */
-    public static Path buildLauncher() throws IOException, InterruptedException {
-        Process build = new ProcessBuilder("./build-previous-release")
+    public Path buildLauncher() throws IOException, InterruptedException {
+        Process build = new ProcessBuilder("./build-previous-release", commit)
                 .redirectErrorStream(true)
                 .start();
         List<String> lines = build.inputReader(StandardCharsets.UTF_8).lines().toList();
