@@ -18,6 +18,14 @@ public interface WindowedSet<K, M> {
      */
     boolean add(K key, M member, long timestampMs);
 
+    /**
+     * Like {@link #add(Object, Object, long)}, but keeps a timestamp that is later than the stream time, as one from a
+     * backup can be.
+     */
+    default boolean restorePair(K key, M member, long timestampMs) {
+        return add(key, member, timestampMs);
+    }
+
     /** Announces a lookup, so that the lookups of many records are done together. It never changes an answer. */
     void prefetch(K key, M member);
 }

@@ -38,11 +38,20 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
 
     @Override
     public boolean add(K key, M member, long timestampMs) {
+        return addPair(key, member, timestampMs, 0);
+    }
+
+    @Override
+    public boolean restorePair(K key, M member, long timestampMs) {
+        return addPair(key, member, timestampMs, Math.max(timestampMs, 0));
+    }
+
+    private boolean addPair(K key, M member, long timestampMs, long minTimestampMs) {
         byte[] keyBytes = keys.encode(key);
         byte[] memberBytes = members.encode(member);
         time.beginWrite();
         long timeSeconds = time.getTimeMs() / 1000;
-        long timestampSeconds = Math.min(Math.max(timestampMs, 0), time.getTimestampMs()) / 1000;
+        long timestampSeconds = Math.max(minTimestampMs, Math.min(timestampMs, time.getTimestampMs())) / 1000;
         if (timeSeconds - timestampSeconds > windowSeconds || pairs.contains(keyBytes, memberBytes, timeSeconds)) {
             return false;
         }

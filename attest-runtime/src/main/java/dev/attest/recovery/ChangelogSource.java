@@ -11,6 +11,7 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Request;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
@@ -94,6 +95,19 @@ public final class ChangelogSource implements AutoCloseable {
      */
     public @Nullable CommittedRecord findLastCommit(int partition) {
         return findLastCommit(partition, 0, UnreadableRecords.THROW);
+    }
+
+    /**
+     * Returns a commit that includes each one that Kafka had confirmed before the call, or null if there is none. A
+     * marker follows the confirmation, so this waits until every transaction below the high watermark has its marker.
+     */
+    public @Nullable CommittedRecord findConfirmedCommit(int partition) {
+        TopicPartition name = new TopicPartition(topicName, partition);
+        BlockingScheduling waits = scheduling.get();
+        Request<Long> end =
+                new Request<>("confirm the high watermark of " + name, waits, () -> log.getHighWatermark(name));
+        waits.waitUntil("the replicas of " + name + " to confirm its leader", end::poll);
+        return findLastCommit(partition, end.getResult(), UnreadableRecords.THROW);
     }
 
     @Nullable
@@ -199,7 +213,8 @@ public final class ChangelogSource implements AutoCloseable {
 
     private void readToEnd(int partition, CommitReader commits, long minimumEnd, Consumer<CommittedRecord> action) {
         BlockingScheduling waits = scheduling.get();
-        String description = "the next record of " + topicName + "-" + partition;
+        String description = "the next record of " + topicName + "-" + partition
+                + ", or for the end of a transaction that is open there";
         long endOffset = Long.MAX_VALUE;
         while (commits.getPosition() < endOffset) {
             long position = commits.getPosition();

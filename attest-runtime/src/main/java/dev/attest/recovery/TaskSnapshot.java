@@ -10,6 +10,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FormatVersion;
+import dev.attest.store.InputPosition;
 import dev.attest.store.Snapshot;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StateReader;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The verified state of one task at its last stable commit, rebuilt from the changelog into temporary files. */
+/** The verified state of one task at its last confirmed commit, rebuilt from the changelog into temporary files. */
 public final class TaskSnapshot implements AutoCloseable {
     private static final int RECORD_BYTES = 256 << 10;
     private static final int MAX_ATTEMPT_COUNT = 3;
@@ -52,6 +53,11 @@ public final class TaskSnapshot implements AutoCloseable {
     /** Returns null if the task has never committed. */
     public @Nullable CommitPoint getCommit() {
         return store.getLastCommit();
+    }
+
+    /** Returns whether {@code attest recover} has marked {@code position} as one of a former topic. */
+    public static boolean isFormerPosition(InputPosition position) {
+        return FormerPositions.isFormer(position);
     }
 
     public StateReader getReader() {
@@ -89,7 +95,7 @@ public final class TaskSnapshot implements AutoCloseable {
     private void replayChangelog(ChangelogSource source, int partition, List<StoreDefinition> definitions) {
         Changelog changelog = source.openChangelog(partition);
         long logStart = source.getOffsets(partition).start();
-        CommittedRecord last = source.findLastCommit(partition);
+        CommittedRecord last = source.findConfirmedCommit(partition);
         changelog.checkLogStart(logStart, last == null ? null : last.record().getHeader());
         if (last != null) {
             ScratchReplay replay = new ScratchReplay(store, changelog.partition(), last, new BlockingScheduling());

@@ -3,6 +3,7 @@ package dev.attest.cli.state;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlView;
 import dev.attest.control.Identities;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -14,13 +15,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The control topic up to its end at one moment, and the state of the topics that it pins. */
-final class ControlSnapshot {
+public final class ControlSnapshot {
     private final Topics topics;
     private final ControlReader control;
     private final LogDescription description;
 
     /** Blocks. The control topic must exist. */
-    ControlSnapshot(Log log, Topics topics) {
+    public ControlSnapshot(Log log, Topics topics) {
         this.topics = topics;
         BlockingScheduling scheduling = new BlockingScheduling();
         control = new ControlReader(log, topics.getControl(), scheduling);
@@ -31,6 +32,10 @@ final class ControlSnapshot {
             });
         }
         description = log.describeTopics(listPinnedTopics()).join();
+    }
+
+    public ControlView getView() {
+        return control;
     }
 
     List<Identity> getIdentities() {

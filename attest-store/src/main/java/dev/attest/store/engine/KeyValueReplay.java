@@ -31,6 +31,13 @@ public final class KeyValueReplay implements StateReader {
         return Math.max(sweepOffset, header.rebuildStart().offset());
     }
 
+    /** Returns the value that {@code commit} itself writes under {@code key}, or null. */
+    public static byte @Nullable [] findWrittenValue(CommittedRecord commit, String storeName, byte[] key) {
+        KeyValueReplay replay = new KeyValueReplay();
+        replay.apply(commit);
+        return replay.state.getKeyValueStore(storeName).get(key);
+    }
+
     /** Applies the child of the last applied commit; the first call accepts any commit. */
     public void apply(CommittedRecord committed) {
         EncodedCommitRecord record = (EncodedCommitRecord) committed.record();
