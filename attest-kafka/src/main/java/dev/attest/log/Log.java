@@ -124,8 +124,17 @@ public interface Log extends AutoCloseable {
     /** Returns a message for each broker or topic setting that would break a promise, naming the setting. */
     CompletableFuture<List<String>> findUnsafeSettings();
 
-    /** Copies input offsets to the application's consumer group, for lag tools. Best effort; never read back. */
-    void publishOffsets(Map<TopicPartition, Long> offsets);
+    /** Copies input offsets to the application's consumer group, outside any transaction. Best effort. */
+    void publishOffsets(Map<TopicPartition, PublishedOffset> offsets);
+
+    /** Returns the consumer group's offsets of those {@code partitions} that have one. Concurrent calls are batched. */
+    CompletableFuture<Map<TopicPartition, PublishedOffset>> fetchPublishedOffsets(List<TopicPartition> partitions);
+
+    /** Fetches once with {@code read_uncommitted}, from the batch that holds {@code offset}. Deleted offsets are skipped. */
+    CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset);
+
+    /** Returns whether a transaction coordinator knows {@code producerId} as that of a session of this application. */
+    CompletableFuture<Boolean> isSessionProducer(long producerId);
 
     /** Returns the traffic so far, by the role of the client. */
     default Map<String, Traffic> getTraffic() {

@@ -3,6 +3,7 @@ package dev.attest.log;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One transactional producer of a session. */
@@ -36,6 +37,11 @@ public interface TransactionWriter extends AutoCloseable {
     /** Returns whether the session should replace this writer, whose commits fail once its producer epochs run out. */
     default boolean isNearLastEpoch() {
         return false;
+    }
+
+    /** Returns the offset after the last successful commit's records in {@code partition}, or -1 if it has none there. */
+    default long getLastEndOffset(TopicPartition partition) {
+        return -1;
     }
 
     /** Describes the last successful commit. */

@@ -4,6 +4,7 @@ import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Session;
 import dev.attest.commit.SessionManager;
 import dev.attest.log.LogReader;
+import dev.attest.log.PublishedOffset;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
@@ -45,7 +46,7 @@ final class TaskLoop extends Loop {
     private final Queue<HostedTask> arrivals = new ConcurrentLinkedQueue<>();
     private final List<HostedTask> tasks = new ArrayList<>();
     private final TaskScheduler scheduler;
-    private Map<TopicPartition, Long> publishedOffsets = Map.of();
+    private Map<TopicPartition, PublishedOffset> publishedOffsets = Map.of();
     private volatile long stalledSinceMs = Long.MAX_VALUE;
     private long nextPublishMs = Long.MIN_VALUE;
     private long nextRepublishMs = Long.MIN_VALUE;
@@ -179,12 +180,13 @@ final class TaskLoop extends Loop {
                         OFFSET_PUBLISH_INTERVAL_MS,
                         OFFSET_PUBLISH_MS_PER_WORKER
                                 * context.ownership().control().getRoster().getMemberCount());
-        Map<TopicPartition, Long> offsets = new HashMap<>();
+        Map<TopicPartition, PublishedOffset> offsets = new HashMap<>();
         for (HostedTask hosted : tasks) {
             Task task = hosted.task;
             task.getCommittedPositions()
-                    .forEach((topic, position) ->
-                            offsets.put(new TopicPartition(topic, task.getPartition()), position.offset()));
+                    .forEach((topic, position) -> offsets.put(
+                            new TopicPartition(topic, task.getPartition()),
+                            new PublishedOffset(position.offset(), "")));
         }
         if (!offsets.isEmpty() && (!offsets.equals(publishedOffsets) || getNowMs() >= nextRepublishMs)) {
             nextRepublishMs = getNowMs() + OFFSET_REPUBLISH_INTERVAL_MS;

@@ -6,19 +6,24 @@ import static dev.attest.faults.log.LogFixture.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
 import dev.attest.store.InputPosition;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -97,6 +102,51 @@ abstract class LogContract {
         abort.run();
         fixture.waitUntil(() -> probe.drain().offset() == 4);
         assertThat(probe.values).containsExactly("before", "after");
+    }
+
+    @Test
+    void publishedOffsetsAreReadBackWithTheirMetadata() {
+        List<TopicPartition> inputs = List.of(fixture.getInput(0), fixture.getInput(1));
+        assertThat(fixture.waitFor(log.fetchPublishedOffsets(inputs))).isEmpty();
+        var expected = Map.of(fixture.getInput(1), new PublishedOffset(7, "metadata"));
+
+        log.publishOffsets(expected);
+
+        AtomicReference<CompletableFuture<?>> fetch = new AtomicReference<>(log.fetchPublishedOffsets(inputs));
+        fixture.waitUntil(() -> fetch.get().isDone()
+                && expected.equals(
+                        fetch.getAndSet(log.fetchPublishedOffsets(inputs)).join()));
+    }
+
+    @Test
+    void batchHeadersIdentifyTransactionsAndTheirProducers() {
+        TopicPartition output = fixture.getOutput(0);
+        TransactionWriter writer = openWriter(UUID.randomUUID());
+        fixture.waitFor(fixture.commit(writer, "1"));
+        fixture.waitFor(fixture.commit(writer, "2"));
+        assertThat(writer.getLastEndOffset(output)).isEqualTo(3);
+        assertThat(writer.getLastEndOffset(fixture.getOutput(1))).isEqualTo(-1);
+        fixture.readThroughBarrier(log, output);
+        fixture.beginForeignTransaction(createRecord(output, "foreign")).run();
+        fixture.readThroughBarrier(log, output);
+
+        List<BatchHeader> all = fixture.waitFor(log.readBatches(output, 0)).batches();
+        List<BatchHeader> data = all.stream()
+                .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
+                .toList();
+        BatchHeader secondCommit = fixture.waitFor(log.readBatches(fixture.getChangelog(0), 2))
+                .batches()
+                .get(0);
+
+        assertThat(all)
+                .filteredOn(BatchHeader::isMarker)
+                .extracting(BatchHeader::kind)
+                .containsExactly(BatchHeader.Kind.COMMIT, BatchHeader.Kind.COMMIT, BatchHeader.Kind.ABORT);
+        assertThat(data).extracting(secondCommit::hasSameTransaction).containsExactly(false, true, false);
+        assertThat(data)
+                .extracting(batch -> fixture.waitFor(log.isSessionProducer(batch.producerId())))
+                .containsExactly(true, true, false);
+        assertThat(fixture.waitFor(log.readBatches(output, 100))).isEqualTo(new BatchPage(List.of(), 100, 8));
     }
 
     @Test

@@ -1,18 +1,21 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.AppendResult;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PackedRecords;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
 import dev.attest.log.Topics;
 import dev.attest.log.Traffic;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.kafka.marker.MarkerGuard;
+import dev.attest.log.kafka.protocol.BatchLookup;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorClocks;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
@@ -42,6 +45,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Log} of one application on a Kafka cluster. */
@@ -67,6 +71,7 @@ public final class KafkaLog implements Log {
     private final ClusterInspector inspector;
     private final PartitionCountCheck partitionCounts;
     private final OffsetPublisher offsetPublisher;
+    private final PublishedOffsetLookup publishedOffsets;
     private final ProducerQuota quota = new ProducerQuota();
     private final Map<String, Appender> appenders = new HashMap<>();
     private @Nullable RequestLoop appendLoop;
@@ -97,6 +102,7 @@ public final class KafkaLog implements Log {
         fenceWarmUp = new FenceWarmUp(coordinators);
         inspector = new ClusterInspector(requests);
         partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION);
+        publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
         offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
     }
@@ -363,8 +369,38 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public void publishOffsets(Map<TopicPartition, Long> offsets) {
+    public void publishOffsets(Map<TopicPartition, PublishedOffset> offsets) {
         offsetPublisher.publishOffsets(offsets);
+    }
+
+    @Override
+    public CompletableFuture<Map<TopicPartition, PublishedOffset>> fetchPublishedOffsets(
+            List<TopicPartition> partitions) {
+        return Futures.translateFailure(
+                "read the offsets of consumer group " + topics.applicationId(),
+                () -> publishedOffsets.fetchOffsets(partitions));
+    }
+
+    @Override
+    public CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset) {
+        return Futures.translateFailure(
+                "read " + partition + " at offset " + offset,
+                () -> Futures.ignoreError(
+                                BatchLookup.readBatches(requests, new BatchLookup.Query(partition, offset)),
+                                OffsetOutOfRangeException.class)
+                        .thenCompose(page -> page.map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> getOffsets(partition)
+                                        .thenApply(range -> new BatchPage(
+                                                List.of(), Math.max(offset, range.start()), range.end())))));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isSessionProducer(long producerId) {
+        return Futures.translateFailure(
+                "find the transactional ID of producer ID " + producerId,
+                () -> TransactionalIdLookup.listTransactionalIds(requests, producerId)
+                        .thenApply(ids -> ids.stream()
+                                .anyMatch(id -> topics.findSessionId(id).isPresent())));
     }
 
     @Override

@@ -125,6 +125,13 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     }
 
     @Override
+    public long getLastEndOffset(TopicPartition partition) {
+        var range =
+                Objects.requireNonNull(lastCommit).offsets().partitionOffsets().get(partition);
+        return range == null ? -1 : range.lastOffset() + 1;
+    }
+
+    @Override
     public Timings getLastTimings() {
         return Objects.requireNonNull(lastCommit).offsets().timings();
     }

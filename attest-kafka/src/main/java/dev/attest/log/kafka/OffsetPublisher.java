@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.kafka.protocol.CoordinatorRoute;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
@@ -25,7 +26,7 @@ final class OffsetPublisher {
     private final RequestLoop.Policy policy;
     private final Route coordinator;
     private final String groupId;
-    private final Map<TopicPartition, Long> pending = new HashMap<>();
+    private final Map<TopicPartition, PublishedOffset> pending = new HashMap<>();
     private boolean isInFlight;
     private boolean isFailing;
 
@@ -36,7 +37,7 @@ final class OffsetPublisher {
         this.groupId = groupId;
     }
 
-    synchronized void publishOffsets(Map<TopicPartition, Long> offsets) {
+    synchronized void publishOffsets(Map<TopicPartition, PublishedOffset> offsets) {
         pending.putAll(offsets);
         if (!isInFlight && !pending.isEmpty()) {
             isInFlight = true;
@@ -62,7 +63,8 @@ final class OffsetPublisher {
                 .partitions()
                 .add(new OffsetCommitRequestPartition()
                         .setPartitionIndex(partition.partition())
-                        .setCommittedOffset(offset)));
+                        .setCommittedOffset(offset.offset())
+                        .setCommittedMetadata(offset.metadata())));
         return OffsetCommitRequest.Builder.forTopicNames(
                 new OffsetCommitRequestData().setGroupId(groupId).setTopics(List.copyOf(topics.values())));
     }

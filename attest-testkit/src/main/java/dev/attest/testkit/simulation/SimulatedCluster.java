@@ -3,6 +3,7 @@ package dev.attest.testkit.simulation;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
 import java.util.ArrayList;
@@ -43,6 +44,8 @@ public final class SimulatedCluster {
     private String clusterId;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
+    private final Map<TopicPartition, PublishedOffset> groupOffsets = new HashMap<>();
+    private long nextProducerId;
     private final SimulatedTransactionLog transactionLog = new SimulatedTransactionLog();
     private Listener listener = (sessionId, records) -> {};
     private List<String> unsafeSettings = List.of();
@@ -97,6 +100,7 @@ public final class SimulatedCluster {
 
     public void deleteTopic(String name) {
         Topic deleted = topics.remove(name);
+        groupOffsets.keySet().removeIf(partition -> partition.topic().equals(name));
         if (deleted != null) {
             deleted.partitions().forEach(SimulatedPartition::notifyWaiters);
         }
@@ -120,7 +124,7 @@ public final class SimulatedCluster {
 
     /** Begins a transaction of a producer outside the application. It never times out. */
     public SimulatedTransaction beginTransaction() {
-        return new SimulatedTransaction(this, null);
+        return new SimulatedTransaction(this, null, allocateProducerId(), 0);
     }
 
     /** Describes those of {@code names} that exist. */
@@ -138,6 +142,19 @@ public final class SimulatedCluster {
             }
         }
         return new LogDescription(clusterId, described);
+    }
+
+    /** Returns the mutable offsets of the application's consumer group. */
+    public Map<TopicPartition, PublishedOffset> getGroupOffsets() {
+        return groupOffsets;
+    }
+
+    long allocateProducerId() {
+        return nextProducerId++;
+    }
+
+    boolean isSessionProducer(long producerId) {
+        return transactionalIds.values().stream().anyMatch(id -> id.getKafkaProducerId() == producerId);
     }
 
     public SimulatedTransactionLog getTransactionLog() {

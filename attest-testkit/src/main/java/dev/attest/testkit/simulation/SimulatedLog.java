@@ -1,17 +1,20 @@
 package dev.attest.testkit.simulation;
 
 import dev.attest.log.AppendResult;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.ProducerRecords;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks forward each outcome to the future that the caller holds.
 public final class SimulatedLog implements Log {
     static final long DELIVERY_TIMEOUT_MS = 3_000;
+    private static final Route GROUP_ROUTE = new Route(Route.Kind.ADMIN, "group");
 
     private record Append(ProducerRecord<byte[], byte[]> record, CompletableFuture<Long> result) {}
 
@@ -207,9 +211,39 @@ public final class SimulatedLog implements Log {
         return connection.call(new Route(Route.Kind.ADMIN, "settings"), DELIVERY_TIMEOUT_MS, unsafeSettings::get);
     }
 
-    /** Discards {@code offsets}: the simulated cluster has no consumer groups. */
     @Override
-    public void publishOffsets(Map<TopicPartition, Long> offsets) {}
+    public void publishOffsets(Map<TopicPartition, PublishedOffset> offsets) {
+        connection.call(GROUP_ROUTE, DELIVERY_TIMEOUT_MS, () -> {
+            cluster.getGroupOffsets().putAll(offsets);
+            return true;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Map<TopicPartition, PublishedOffset>> fetchPublishedOffsets(
+            List<TopicPartition> partitions) {
+        return connection.call(GROUP_ROUTE, DELIVERY_TIMEOUT_MS, () -> {
+            Map<TopicPartition, PublishedOffset> offsets = new LinkedHashMap<>();
+            partitions.forEach(partition -> offsets.computeIfAbsent(partition, cluster.getGroupOffsets()::get));
+            return offsets;
+        });
+    }
+
+    @Override
+    public CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, leader -> leader.readBatches(offset)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isSessionProducer(long producerId) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "transactions"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.isSessionProducer(producerId));
+    }
 
     @Override
     public void close() {

@@ -1,5 +1,7 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
 import dev.attest.log.OffsetRange;
@@ -33,6 +35,8 @@ public final class SimulatedPartition {
             long appendTimeMs,
             @Nullable ConsumerRecord<byte[], byte[]> record,
             @Nullable SimulatedTransaction transaction) {}
+
+    private static final int MAX_PAGE_BATCH_COUNT = 256;
 
     private final Scheduler scheduler;
     private final TopicPartition name;
@@ -178,6 +182,20 @@ public final class SimulatedPartition {
         }
         Entry last = entries.get(from + count - 1);
         return new Cursor.Batch(records, new InputPosition(last.offset() + 1, last.leaderEpoch()));
+    }
+
+    /** Reads from {@code offset} on, with one batch for each entry. */
+    BatchPage readBatches(long offset) {
+        List<BatchHeader> batches = entries.subList(findIndex(offset), entries.size()).stream()
+                .limit(MAX_PAGE_BATCH_COUNT)
+                .map(entry -> entry.transaction() == null
+                        ? new BatchHeader(entry.offset(), entry.offset(), -1, -1, BatchHeader.Kind.PLAIN)
+                        : entry.transaction().createBatchHeader(entry.offset(), entry.record() == null))
+                .toList();
+        long nextOffset = batches.isEmpty()
+                ? Math.max(offset, endOffset)
+                : batches.get(batches.size() - 1).lastOffset() + 1;
+        return new BatchPage(batches, nextOffset, endOffset);
     }
 
     /** Runs {@code waiter} once, after the next change. */

@@ -1,5 +1,6 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.BatchHeader;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,13 +20,29 @@ public final class SimulatedTransaction {
 
     private final SimulatedCluster cluster;
     private final @Nullable UUID sessionId;
+    private final long producerId;
+    private final int producerEpoch;
     private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
     private final Set<SimulatedPartition> unmarkedPartitions = new LinkedHashSet<>();
     private Status status = Status.OPEN;
 
-    SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId) {
+    SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId, long producerId, int producerEpoch) {
         this.cluster = cluster;
         this.sessionId = sessionId;
+        this.producerId = producerId;
+        this.producerEpoch = producerEpoch;
+    }
+
+    /** Describes this transaction's record or marker at {@code offset}. A marker has the next epoch, as on Kafka. */
+    BatchHeader createBatchHeader(long offset, boolean isMarker) {
+        return isMarker
+                ? new BatchHeader(
+                        offset,
+                        offset,
+                        producerId,
+                        producerEpoch + 1,
+                        isCommitted() ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT)
+                : new BatchHeader(offset, offset, producerId, producerEpoch, BatchHeader.Kind.TRANSACTIONAL);
     }
 
     /** Appends {@code record} to the open transaction and returns its offset. */

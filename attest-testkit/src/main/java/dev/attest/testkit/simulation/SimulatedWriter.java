@@ -4,9 +4,11 @@ import dev.attest.log.LogException;
 import dev.attest.log.TransactionWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -69,6 +71,11 @@ final class SimulatedWriter implements TransactionWriter {
     }
 
     @Override
+    public long getLastEndOffset(TopicPartition partition) {
+        return Objects.requireNonNull(lastCommit).endOffsets.getOrDefault(partition, -1L);
+    }
+
+    @Override
     public boolean isNearLastEpoch() {
         return lastCommit != null && lastCommit.number >= rotationCommitCount;
     }
@@ -89,6 +96,7 @@ final class SimulatedWriter implements TransactionWriter {
         private final long number;
         private final int outputCount;
         private final long[] offsets;
+        private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
         private int unacknowledgedCount;
 
         Commit(
@@ -156,6 +164,7 @@ final class SimulatedWriter implements TransactionWriter {
             for (int index : batch) {
                 if (offsets[index] < 0) {
                     offsets[index] = transaction.append(leader, records.get(index));
+                    endOffsets.put(partition, offsets[index] + 1);
                 }
             }
             return true;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionalId {
     private final SimulatedCluster cluster;
     private final UUID producerId;
+    private final long kafkaProducerId;
     private TransactionState decision = TransactionState.EMPTY;
     private int currentEpoch = -1;
     private int commitCount;
@@ -25,6 +26,11 @@ final class TransactionalId {
     TransactionalId(SimulatedCluster cluster, UUID producerId) {
         this.cluster = cluster;
         this.producerId = producerId;
+        kafkaProducerId = cluster.allocateProducerId();
+    }
+
+    long getKafkaProducerId() {
+        return kafkaProducerId;
     }
 
     UUID getProducerId() {
@@ -93,7 +99,8 @@ final class TransactionalId {
                     || cluster.getTransactionLog().isFollowerPaused()) {
                 return null;
             }
-            SimulatedTransaction started = new SimulatedTransaction(cluster, SessionIds.getSessionId(producerId));
+            SimulatedTransaction started = new SimulatedTransaction(
+                    cluster, SessionIds.getSessionId(producerId), kafkaProducerId, currentEpoch + commitCount);
             current = started;
             currentNumber = number;
             decision = TransactionState.ONGOING;

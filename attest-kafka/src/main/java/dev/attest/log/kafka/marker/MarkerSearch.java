@@ -1,95 +1,24 @@
 package dev.attest.log.kafka.marker;
 
-import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.BatchLookup;
 import dev.attest.log.kafka.protocol.RequestLoop;
-import dev.attest.log.kafka.protocol.RequestType;
-import dev.attest.log.kafka.protocol.Route;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
 
-/** Looks for a producer's next marker. A fetch ends at the high watermark, so a marker that it returns is replicated. */
-enum MarkerSearch implements RequestType<MarkerSearch.Query, Long> {
-    INSTANCE;
-
+/** Looks for a producer's next marker. A marker that it finds is replicated. */
+final class MarkerSearch {
     record Query(TopicPartition partition, long producerId, long offset) {}
 
     static final long FOUND = Long.MAX_VALUE;
 
-    /** The last version that has topic names. */
-    private static final short FETCH_VERSION = 12;
-
-    private static final int CONNECTION_INDEX = 6;
-    private static final int MAX_PARTITION_BYTES = 256 << 10;
-    private static final int MAX_RESPONSE_BYTES = 2 << 20;
+    private MarkerSearch() {}
 
     /** Gives {@link #FOUND}, or the offset at which the search continues. */
     static CompletableFuture<Long> findMarker(RequestLoop loop, Query query) {
-        return loop.call(
-                new Route.Leader(query.partition()),
-                loop.getDefaultPolicy().withConnection(CONNECTION_INDEX),
-                INSTANCE,
-                query);
-    }
-
-    /** A request names a partition once. */
-    @Override
-    public int countFitting(List<Query> inputs) {
-        Set<TopicPartition> partitions = new HashSet<>();
-        return (int) inputs.stream()
-                .takeWhile(query -> partitions.add(query.partition()))
-                .count();
-    }
-
-    @Override
-    public AbstractRequest.Builder<?> createRequest(List<Query> inputs, BrokerConnections connections) {
-        Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
-        for (Query query : inputs) {
-            partitions.put(
-                    query.partition(),
-                    new FetchRequest.PartitionData(
-                            Uuid.ZERO_UUID,
-                            query.offset(),
-                            FetchRequest.INVALID_LOG_START_OFFSET,
-                            MAX_PARTITION_BYTES,
-                            Optional.empty()));
-        }
-        return FetchRequest.Builder.forConsumer(FETCH_VERSION, /* maxWait= */ 0, /* minBytes= */ 0, partitions)
-                .isolationLevel(IsolationLevel.READ_UNCOMMITTED)
-                .setMaxBytes(MAX_RESPONSE_BYTES);
-    }
-
-    @Override
-    public Function<Query, Long> readResponse(List<Query> inputs, AbstractResponse response) {
-        FetchResponse fetch = (FetchResponse) response;
-        var results = fetch.responseData(Map.of(), FETCH_VERSION);
-        return query -> {
-            fetch.error().maybeThrow();
-            var result = Objects.requireNonNull(results.get(query.partition()));
-            Errors.forCode(result.errorCode()).maybeThrow();
-            long nextOffset = query.offset();
-            for (RecordBatch batch : FetchResponse.recordsOrFail(result).batches()) {
-                if (batch.isControlBatch() && batch.producerId() == query.producerId()) {
-                    return FOUND;
-                }
-                nextOffset = batch.nextOffset();
-            }
-            return nextOffset;
-        };
+        return BatchLookup.readBatches(loop, new BatchLookup.Query(query.partition(), query.offset()))
+                .thenApply(page -> page.batches().stream()
+                                .anyMatch(batch -> batch.isMarker() && batch.producerId() == query.producerId())
+                        ? FOUND
+                        : page.nextOffset());
     }
 }

@@ -1,0 +1,45 @@
+package dev.attest.log.kafka;
+
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/** Finds the transactional ID of a producer ID. Any broker can be its coordinator, so all are asked. */
+final class TransactionalIdLookup {
+    /** Short, because only a new call notices that a broker has left the cluster. */
+    private static final RequestLoop.Policy POLICY = new RequestLoop.Policy(0, 5_000, /* isRepeatable= */ true);
+
+    private TransactionalIdLookup() {}
+
+    /** Omits an ID that has expired, or that this client may not describe. */
+    static CompletableFuture<List<String>> listTransactionalIds(RequestLoop loop, long producerId) {
+        return loop.call(
+                        Route.ANY_BROKER,
+                        POLICY,
+                        new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
+                        MetadataResponse.class::cast)
+                .thenCompose(metadata -> metadata.brokers().stream()
+                        .map(broker -> askBroker(loop, broker, producerId))
+                        .reduce((first, second) -> first.thenCombine(second, Stream::concat))
+                        .orElseThrow())
+                .thenApply(Stream::toList);
+    }
+
+    private static CompletableFuture<Stream<String>> askBroker(RequestLoop loop, Node broker, long producerId) {
+        var request = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
+        return loop.call(connections -> broker, POLICY, new ListTransactionsRequest.Builder(request), response -> {
+            var data = ((ListTransactionsResponse) response).data();
+            Errors.forCode(data.errorCode()).maybeThrow();
+            return data.transactionStates().stream().map(state -> state.transactionalId());
+        });
+    }
+}
