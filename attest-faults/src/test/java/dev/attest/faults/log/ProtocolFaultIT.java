@@ -40,6 +40,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The production Kafka clients under faults of the protocol. A seed fixes the order and the parameters of the faults,
@@ -211,6 +213,25 @@ class ProtocolFaultIT {
             assertThat(remainingElectionCount)
                     .as("elections left at the last write of the fence")
                     .hasNegativeValue();
+        }
+    }
+
+    /** Broker 0 leads the partitions of the transaction, and broker 1 is its coordinator. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void brokerThatAcceptsDelayedMarkersIsReportedAndTakesPartInNoCommit(int brokerId) {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            Log direct = fixture.openLog();
+            assertThat(fixture.waitFor(log.findUnsafeSettings())).noneMatch(message -> message.contains("Kafka 4.2"));
+            cluster.outdatedId = brokerId;
+            String expected = "upgrade brokers [" + brokerId + "]";
+            assertThatThrownBy(() ->
+                            fixture.waitFor(fixture.commit(fixture.waitFor(log.openWriter(UUID.randomUUID())), "1")))
+                    .hasMessageContainingAll("Kafka 4.2 or later", expected);
+            assertThat(fixture.readThroughBarrier(direct, fixture.getOutput(0))).isEmpty();
+            assertThat(fixture.waitFor(log.findUnsafeSettings())).anyMatch(message -> message.contains(expected));
         }
     }
 

@@ -166,6 +166,13 @@ class SecuredBrokerIT {
                         id, topics.inputs().get(0), topics.outputs().get(0));
                 AclBinding removed = omitted < aclCount ? acls.remove(omitted) : null;
                 createAcls(acls);
+                if (removed != null) {
+                    // The transaction log has the same name for every application.
+                    getResult(cluster.getAdmin()
+                            .deleteAcls(List.of(removed.toFilter()))
+                            .all());
+                    MetadataBarrier.waitForBrokers(cluster.getAdmin());
+                }
                 fixture.settings.putAll(clientSettings);
                 if (removed == null) {
                     useEveryOperation(fixture, topics);
@@ -232,6 +239,8 @@ class SecuredBrokerIT {
                         case "each input" -> new ResourcePattern(type, input, PatternType.LITERAL);
                         case "each output" -> new ResourcePattern(type, output, PatternType.LITERAL);
                         case "`<application.id>`" -> new ResourcePattern(type, applicationId, PatternType.LITERAL);
+                        case "`__transaction_state`" ->
+                            new ResourcePattern(type, "__transaction_state", PatternType.LITERAL);
                         case "prefix `<application.id>-`" ->
                             new ResourcePattern(type, applicationId + "-", PatternType.PREFIXED);
                         default -> throw new AssertionError(row);

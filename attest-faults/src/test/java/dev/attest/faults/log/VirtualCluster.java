@@ -58,6 +58,8 @@ final class VirtualCluster implements AutoCloseable {
     volatile View view;
     volatile Function<ApiKeys, Treatment> treatments = api -> Treatment.NONE;
     volatile boolean refusesAuthentication;
+    /** Reports the versions of {@code WriteTxnMarkers} that Kafka 4.1 has. */
+    volatile int outdatedId = NO_BROKER;
     /** Accepts connections and never answers. */
     volatile int silentId = NO_BROKER;
     /** Added to the ID of the broker that a new connection reaches, as by an outdated DNS record. */

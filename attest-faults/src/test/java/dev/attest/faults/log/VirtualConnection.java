@@ -21,6 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -206,6 +207,11 @@ final class VirtualConnection {
                                 .setOfflineReplicas(VirtualCluster.ALL_IDS.stream()
                                         .filter(id -> !view.liveIds().contains(id))
                                         .toList()));
+            }
+        } else if (response instanceof ApiVersionsResponse versions && cluster.outdatedId == brokerId) {
+            var markerVersions = versions.apiVersion(ApiKeys.WRITE_TXN_MARKERS.id);
+            if (markerVersions != null) {
+                markerVersions.setMaxVersion((short) 1);
             }
         } else if (response instanceof FindCoordinatorResponse found) {
             int id = view.getCoordinator();

@@ -1,6 +1,7 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.LogDescription;
+import dev.attest.log.kafka.protocol.MarkerEpochCheck;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.ArrayList;
@@ -17,15 +18,19 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
@@ -35,11 +40,13 @@ import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Utils;
 
 /** Describes topics and brokers. */
 final class ClusterInspector {
     static final int ABSENCE_RETRY_COUNT = 10;
 
+    private static final int METADATA_VERSION_OF_KAFKA_4_2 = 29;
     private static final RequestLoop.Policy BROKER_POLICY = new RequestLoop.Policy(0, 1_000, true);
 
     private final RequestLoop loop;
@@ -56,19 +63,27 @@ final class ClusterInspector {
         var metadata = getMetadata(List.of(ClusterState.TRANSACTION_LOG));
         var brokers = metadata.thenApply(response -> List.copyOf(response.brokers()));
         var features = getFeatures(Route.ANY_BROKER, loop.getDefaultPolicy());
-        var metadataVersions = brokers.thenCompose(this::getMetadataVersions);
+        var brokerFeatures = brokers.thenCompose(this::getBrokerFeatures);
         var topics = describeTopics(
                 Stream.concat(topicNames.stream(), Stream.of(ClusterState.TRANSACTION_LOG))
                         .toList(),
                 0);
-        return CompletableFuture.allOf(features, metadataVersions, topics).thenApply(unused -> {
+        return CompletableFuture.allOf(features, brokerFeatures, topics).thenApply(unused -> {
             var transactionVersion = features.join().finalizedFeatures().find("transaction.version");
+            NavigableMap<Integer, Short> metadataVersions = new TreeMap<>();
+            List<Integer> outdatedIds = new ArrayList<>();
+            (brokerFeatures.join().isEmpty() ? Map.of(-1, features.join()) : brokerFeatures.join())
+                    .forEach((id, supported) -> {
+                        metadataVersions.put(id, getMetadataVersion(supported));
+                        if (isOutdated(supported)) {
+                            outdatedIds.add(id);
+                        }
+                    });
             return new ClusterState(
                     brokers.join(),
                     transactionVersion == null ? 0 : transactionVersion.maxVersionLevel(),
-                    metadataVersions.join().isEmpty()
-                            ? new TreeMap<>(Map.of(-1, getMetadataVersion(features.join())))
-                            : metadataVersions.join(),
+                    metadataVersions,
+                    outdatedIds,
                     topics.join(),
                     metadata.join().errors().get(ClusterState.TRANSACTION_LOG) != Errors.TOPIC_AUTHORIZATION_FAILED);
         });
@@ -85,6 +100,36 @@ final class ClusterInspector {
                 .thenCompose(found -> retryCount == 0 || found.keySet().containsAll(names)
                         ? CompletableFuture.completedFuture(found)
                         : Futures.createDelay(100).thenCompose(unused -> describeTopics(names, retryCount - 1)));
+    }
+
+    /** Fails unless this client has the ACLs for the check of a transaction's markers, which a commit rarely uses. */
+    CompletableFuture<Void> requireMarkerAcls(List<String> outputs) {
+        var request = new MetadataRequestData()
+                .setTopics(MetadataRequest.convertToMetadataRequestTopic(outputs))
+                .setAllowAutoTopicCreation(false)
+                .setIncludeTopicAuthorizedOperations(true);
+        return loop.call(
+                        Route.ANY_BROKER,
+                        loop.getDefaultPolicy(),
+                        new MetadataRequest.Builder(request),
+                        MetadataResponse.class::cast)
+                .thenAcceptBoth(getMetadata(List.of(ClusterState.TRANSACTION_LOG)), (described, transactionLog) -> {
+                    List<String> missing = new ArrayList<>();
+                    if (transactionLog.errors().containsValue(Errors.TOPIC_AUTHORIZATION_FAILED)) {
+                        missing.add("Describe on topic " + ClusterState.TRANSACTION_LOG);
+                    }
+                    for (MetadataResponseTopic topic : described.data().topics()) {
+                        int operations = topic.topicAuthorizedOperations();
+                        if (operations != MetadataResponse.AUTHORIZED_OPERATIONS_OMITTED
+                                && !Utils.from32BitField(operations).contains(AclOperation.READ.code())) {
+                            missing.add("Read on topic " + topic.name());
+                        }
+                    }
+                    if (!missing.isEmpty()) {
+                        throw new TopicAuthorizationException(
+                                "detecting a torn transaction needs the ACL " + String.join(", and ", missing));
+                    }
+                });
     }
 
     /** Describes, of each topic, the last partition that {@code known} has and the next one, without their replicas. */
@@ -156,15 +201,12 @@ final class ClusterInspector {
     }
 
     /** Skips a broker that does not respond: a dead broker must not delay a worker's start. */
-    private CompletableFuture<NavigableMap<Integer, Short>> getMetadataVersions(List<Node> brokers) {
-        Map<Integer, CompletableFuture<Optional<Short>>> versions = new HashMap<>();
+    private CompletableFuture<NavigableMap<Integer, ApiVersionsResponseData>> getBrokerFeatures(List<Node> brokers) {
+        Map<Integer, CompletableFuture<Optional<ApiVersionsResponseData>>> versions = new HashMap<>();
         for (Node broker : brokers) {
             versions.put(
                     broker.id(),
-                    Futures.ignoreError(
-                            getFeatures(connections -> broker, BROKER_POLICY)
-                                    .thenApply(ClusterInspector::getMetadataVersion),
-                            TimeoutException.class));
+                    Futures.ignoreError(getFeatures(connections -> broker, BROKER_POLICY), TimeoutException.class));
         }
         return Futures.collectValues(versions);
     }
@@ -175,6 +217,12 @@ final class ClusterInspector {
             Errors.forCode(data.errorCode()).maybeThrow();
             return data;
         });
+    }
+
+    /** Kafka 4.1 with {@code unstable.feature.versions.enable} reports the {@code metadata.version} of 4.2. */
+    static boolean isOutdated(ApiVersionsResponseData features) {
+        return getMetadataVersion(features) < METADATA_VERSION_OF_KAFKA_4_2
+                || MarkerEpochCheck.isMissing(features.apiKeys().find(ApiKeys.WRITE_TXN_MARKERS.id));
     }
 
     private static short getMetadataVersion(ApiVersionsResponseData features) {

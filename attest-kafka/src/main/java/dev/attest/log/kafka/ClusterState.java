@@ -9,12 +9,14 @@ import org.apache.kafka.common.Node;
  * What the safety rules need to know about a cluster.
  *
  * @param metadataVersions the highest {@code metadata.version} that each responding broker supports, by broker ID
+ * @param outdatedBrokerIds the responding brokers that are older than Kafka 4.2
  * @param topics the application's existing topics and, if it exists and may be described, the transaction log
  */
 record ClusterState(
         List<Node> brokers,
         int transactionVersion,
         NavigableMap<Integer, Short> metadataVersions,
+        List<Integer> outdatedBrokerIds,
         NavigableMap<String, TopicState> topics,
         boolean mayDescribeTransactionLog) {
     static final String TRANSACTION_LOG = "__transaction_state";

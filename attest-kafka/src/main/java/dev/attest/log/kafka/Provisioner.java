@@ -48,6 +48,7 @@ final class Provisioner {
                             .map(input -> input.getName() + "=" + input.getPartitionCount())
                             .toList());
         }
+        waitFor("check the ACLs", inspector.requireMarkerAcls(topics.outputs()));
         requireSafe(cluster);
         if (!cluster.topics().keySet().containsAll(topics.listAll())) {
             List<NewTopic> missing = InternalTopics.createForCluster(config, topics, cluster).listAll().stream()

@@ -1,6 +1,7 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.Topics;
+import dev.attest.log.kafka.protocol.MarkerEpochCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,9 +10,6 @@ import org.apache.kafka.common.Node;
 
 /** The settings of Kafka that the guarantees depend on. Absent topics are not checked. */
 final class SafetyRules {
-
-    private static final int METADATA_VERSION_OF_KAFKA_4_1 = 27;
-
     private final ClusterState cluster;
     private final Topics topics;
 
@@ -29,10 +27,8 @@ final class SafetyRules {
                             + " but must be 2 or more, or a repeated commit request can commit half of the next transaction; run kafka-features upgrade --feature transaction.version=2");
         }
 
-        if (cluster.metadataVersions().values().stream().anyMatch(version -> version < METADATA_VERSION_OF_KAFKA_4_1)) {
-            violations.add(
-                    "Every broker must be Kafka 4.1 or later, or a transaction can commit into a topic that was deleted and created again; the highest supported metadata.version by broker is "
-                            + cluster.metadataVersions());
+        if (!cluster.outdatedBrokerIds().isEmpty()) {
+            violations.add(MarkerEpochCheck.describeRefusal(cluster.outdatedBrokerIds()));
         }
         if (cluster.canSkipMarkers() && !cluster.mayDescribeTransactionLog()) {
             violations.add("Kafka 4.3 and later need the ACL Describe on topic " + ClusterState.TRANSACTION_LOG

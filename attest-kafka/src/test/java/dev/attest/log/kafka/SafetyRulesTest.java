@@ -10,6 +10,9 @@ import java.util.TreeMap;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,20 +22,37 @@ class SafetyRulesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "25, 1, false",
-        "27, 0, false",
-        "29, 0, false",
-        "30, 0, true",
-        "33, 0, true",
-        "34, 0, true",
-        "35, 0, false"
+        "25, 1, 1, false",
+        "27, 1, 1, false",
+        "27, , 1, false",
+        "29, 1, 1, false",
+        "29, , 0, false",
+        "29, 2, 0, false",
+        "30, 2, 0, true",
+        "33, 2, 0, true",
+        "34, 2, 0, true",
+        "35, 2, 0, false"
     })
-    void classifiesBrokersByTheirHighestMetadataVersion(short version, int violationCount, boolean canSkipMarkers) {
-        ClusterState cluster =
-                new ClusterState(List.of(), 2, new TreeMap<>(Map.of(0, (short) 29, 1, version)), new TreeMap<>(), true);
+    void classifiesBrokersByTheirHighestMetadataVersion(
+            short version, @Nullable Short markerVersion, int violationCount, boolean canSkipMarkers) {
+        ApiVersionsResponseData features = new ApiVersionsResponseData();
+        features.supportedFeatures()
+                .add(new ApiVersionsResponseData.SupportedFeatureKey()
+                        .setName("metadata.version")
+                        .setMaxVersion(version));
+        if (markerVersion != null) {
+            features.apiKeys()
+                    .add(new ApiVersionsResponseData.ApiVersion()
+                            .setApiKey(ApiKeys.WRITE_TXN_MARKERS.id)
+                            .setMaxVersion(markerVersion));
+        }
+        List<Integer> outdatedIds = ClusterInspector.isOutdated(features) ? List.of(1) : List.of();
+        ClusterState cluster = new ClusterState(
+                List.of(), 2, new TreeMap<>(Map.of(0, (short) 29, 1, version)), outdatedIds, new TreeMap<>(), true);
         assertThat(new SafetyRules(cluster, TOPICS).findViolations()).hasSize(violationCount);
         assertThat(cluster.canSkipMarkers()).isEqualTo(canSkipMarkers);
-        ClusterState withoutAcl = new ClusterState(List.of(), 2, cluster.metadataVersions(), cluster.topics(), false);
+        ClusterState withoutAcl =
+                new ClusterState(List.of(), 2, cluster.metadataVersions(), outdatedIds, cluster.topics(), false);
         assertThat(new SafetyRules(withoutAcl, TOPICS).findViolations())
                 .filteredOn(violation -> violation.contains("ACL Describe"))
                 .hasSize(canSkipMarkers ? 1 : 0);
@@ -60,7 +80,8 @@ class SafetyRulesTest {
                                 "message.timestamp.type",
                                 "LogAppendTime")));
         states.put(ClusterState.TRANSACTION_LOG, states.get("out"));
-        SafetyRules rules = new SafetyRules(new ClusterState(brokers, 2, new TreeMap<>(), states, true), TOPICS);
+        SafetyRules rules =
+                new SafetyRules(new ClusterState(brokers, 2, new TreeMap<>(), List.of(), states, true), TOPICS);
         assertThat(rules.findViolations()).isEmpty();
         assertThat(rules.findWarnings())
                 .hasSize(expectedCount)

@@ -134,6 +134,7 @@ final class BatchSender {
     }
 
     private void sendRequest(Node leader, List<PartitionWrite> candidates) {
+        connections.requireMarkerEpochCheck(leader);
         int timeoutMs = connections.computeRequestTimeoutMs(timeoutCount);
         ProduceRequestData request = new ProduceRequestData()
                 .setTransactionalId(config.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG))

@@ -11,9 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NodeApiVersions;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.Selector;
@@ -110,6 +113,7 @@ public final class BrokerConnections implements AutoCloseable {
     private final Map<String, Uuid> topicIds = new HashMap<>();
     private final Set<String> topics = new HashSet<>();
     private final Map<String, Connection> connections = new HashMap<>();
+    private final ApiVersions versions = new ApiVersions();
     private final Metadata metadata;
     private final MetadataRefresher refresher;
     private final Selector selector;
@@ -145,7 +149,7 @@ public final class BrokerConnections implements AutoCloseable {
                 };
         refresher = new MetadataRefresher(metadata, config);
         selector = NetworkClients.createSelector(config, logContext);
-        client = NetworkClients.createClient(config, selector, refresher, logContext);
+        client = NetworkClients.createClient(config, selector, refresher, versions, logContext);
     }
 
     /**
@@ -271,6 +275,14 @@ public final class BrokerConnections implements AutoCloseable {
             refresher.requestProbe();
         }
         return false;
+    }
+
+    /** Throws if the broker of {@code connection} lacks the {@link MarkerEpochCheck}. It can have joined at any time. */
+    void requireMarkerEpochCheck(Node connection) {
+        NodeApiVersions supported = versions.get(connection.idString());
+        if (supported != null && MarkerEpochCheck.isMissing(supported.apiVersion(ApiKeys.WRITE_TXN_MARKERS))) {
+            throw new UnsupportedVersionException(MarkerEpochCheck.describeRefusal(List.of(connection.id())));
+        }
     }
 
     /** Returns why no request can be sent to {@code broker}, which is null if the metadata names none. */

@@ -169,6 +169,8 @@ final class CoordinatorClient {
             throws IOException, InterruptedException {
         Node connection = selectConnection(target);
         AbstractResponse response = connections.call(() -> connection, request);
+        // A delayed marker of this transaction can only end the next one, which an exception prevents.
+        connections.requireMarkerEpochCheck(connection);
         for (Errors error : response.errorCounts().keySet()) {
             // Another partition of the request has the cause.
             if (error != Errors.OPERATION_NOT_ATTEMPTED) {

@@ -94,7 +94,11 @@ final class NetworkClients {
     }
 
     static NetworkClient createClient(
-            AbstractConfig config, Selector selector, MetadataUpdater updater, LogContext logContext) {
+            AbstractConfig config,
+            Selector selector,
+            MetadataUpdater updater,
+            ApiVersions versions,
+            LogContext logContext) {
         return new NetworkClient(
                 updater,
                 /* metadata= */ null,
@@ -110,7 +114,7 @@ final class NetworkClients {
                 config.getLong("socket.connection.setup.timeout.max.ms"),
                 MonotonicTime.INSTANCE,
                 /* discoverBrokerVersions= */ true,
-                new ApiVersions(),
+                versions,
                 /* throttleTimeSensor= */ null,
                 logContext,
                 new DefaultHostResolver(),
