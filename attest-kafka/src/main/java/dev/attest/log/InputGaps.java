@@ -25,4 +25,9 @@ public final class InputGaps {
         attributes.put(ATTRIBUTE_PREFIX + topic, Long.toString(endOffset));
         return progress.withAttributes(attributes);
     }
+
+    /** Returns {@code progress} without its acceptance of gaps at or above {@code maxOffset}. */
+    public static InputProgress limitGaps(InputProgress progress, String topic, long maxOffset) {
+        return getFirstRequiredOffset(progress, topic) > maxOffset ? acceptGaps(progress, topic, maxOffset) : progress;
+    }
 }

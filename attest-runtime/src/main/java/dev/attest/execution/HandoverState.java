@@ -1,10 +1,14 @@
 package dev.attest.execution;
 
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * The progress of a {@link dev.attest.api.Handover}, which is stored as a task attribute.
+ * The progress of a {@link dev.attest.api.Handover}, which is stored as a task attribute. Its offsets belong to the
+ * topic ID of the input's position.
  *
  * @param endOffset the other system has committed the records below it
  * @param isFinal whether the task owns the records from {@code endOffset} on
@@ -26,14 +30,31 @@ public record HandoverState(long startOffset, long endOffset, boolean isFinal) {
         String[] parts = value.split(";", -1);
         HandoverState state =
                 new HandoverState(Long.parseLong(parts[0]), Long.parseLong(parts[1]), Boolean.parseBoolean(parts[2]));
-        // An operator can give a held input a position.
-        return state.equals(HELD) && progress.positions().containsKey(topic) ? NONE : state;
+        InputPosition position = progress.positions().get(topic);
+        // An operator can give a held input a position. 'attest recover' of 0.2.0 kept the offsets of a former topic.
+        return position != null && (state.equals(HELD) || (state.isFinal && position.offset() < state.startOffset))
+                ? NONE
+                : state;
     }
 
     void saveAttribute(String topic, Map<String, String> attributes) {
-        if (!equals(NONE)) {
+        if (equals(NONE)) {
+            attributes.remove(ATTRIBUTE_PREFIX.concat(topic));
+        } else {
             attributes.put(ATTRIBUTE_PREFIX + topic, startOffset + ";" + endOffset + ";" + isFinal);
         }
+    }
+
+    /** Returns {@code progress} with this state for {@code topic}. */
+    public InputProgress replaceAttribute(InputProgress progress, String topic) {
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        saveAttribute(topic, attributes);
+        return progress.withAttributes(attributes);
+    }
+
+    /** Returns the state for an input that has other records from {@code maxOffset} on. */
+    public HandoverState limitOffsets(long maxOffset) {
+        return new HandoverState(Math.min(startOffset, maxOffset), Math.min(endOffset, maxOffset), isFinal);
     }
 
     /** The start never changes, the end never decreases, and a final state stays. */

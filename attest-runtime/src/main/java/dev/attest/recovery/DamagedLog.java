@@ -92,7 +92,10 @@ public final class DamagedLog implements AutoCloseable {
         SortedMap<String, Long> later = new TreeMap<>();
         publishedOffsets.forEach((input, offset) -> {
             InputPosition position = progress.positions().get(input.topic());
-            if (input.partition() == partition && position != null && offset > position.offset()) {
+            boolean isLater = position == null
+                    ? offset > 0 && topics.listAll().contains(input.topic())
+                    : offset > FormerPositions.getOriginalOffset(position);
+            if (input.partition() == partition && isLater) {
                 later.put(input.topic(), offset);
             }
         });
@@ -206,6 +209,14 @@ public final class DamagedLog implements AutoCloseable {
                 : "the changelog has lost the schema of its last commit, at offset " + offset
                         + ". Reseed from the newest disk, which has that schema. If no disk has it,"
                         + " 'reseed --repeat-results' discards the commit, and its input gets results again";
+    }
+
+    /** A new commit would hide an undecoded last commit from later actions, which would then accept an older state. */
+    void requireSchema(int partition) {
+        String missingSchema = describeMissingSchema(partition);
+        if (missingSchema != null) {
+            throw new IllegalStateException("cannot continue task " + partition + ", because " + missingSchema);
+        }
     }
 
     /** Prints {@code description}, an imperative phrase, and runs {@code change} unless this is a dry run. */

@@ -9,8 +9,6 @@ import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -26,34 +24,36 @@ public final class MoveInput {
      *     is unknown for an input
      */
     public static void movePositions(
-            DamagedLog log, List<Integer> partitions, Map<String, Long> requested, boolean keepsOffsets) {
+            DamagedLog log,
+            List<Integer> partitions,
+            Map<String, Long> requested,
+            boolean keepsOffsets,
+            ResultPolicy policy) {
         Repin.requirePinned(log);
         List<String> unknown = new ArrayList<>();
         for (int partition : partitions) {
             CommitHeader last = log.findFinalCommit(partition);
-            String missingSchema = log.describeMissingSchema(partition);
-            if (missingSchema != null) {
-                throw new IllegalStateException(
-                        "cannot move the input of task " + partition + ", because " + missingSchema);
-            }
+            log.requireSchema(partition);
             InputProgress progress = last == null ? InputProgress.INITIAL : FormerPositions.getProgress(log, last);
             if (!progress.positions().keySet().containsAll(requested.keySet())) {
                 throw new IllegalArgumentException(
                         "task " + partition + " has no position in topic " + String.join(", ", requested.keySet()));
             }
-            SortedMap<String, InputPosition> targets = new TreeMap<>(progress.positions());
-            progress.positions().forEach((topic, position) -> {
+            InputProgress moved = progress;
+            for (var entry : progress.positions().entrySet()) {
+                String topic = entry.getKey();
+                InputPosition position = entry.getValue();
                 TopicPartition input = new TopicPartition(topic, partition);
                 InputPosition target = findTarget(log, input, position, requested.get(topic), keepsOffsets);
                 if (target != null) {
-                    targets.put(topic, target);
+                    boolean hasSameOffsets = keepsOffsets && FormerPositions.isUndecided(position);
+                    moved = InputMoves.movePosition(moved, input, target, hasSameOffsets, policy);
                 } else if (requested.isEmpty()) {
                     unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
                 }
-            });
+            }
             if (last != null) {
-                commitProgress(
-                        log, partition, last, acceptGaps(log, partition, progress.withPositions(targets), requested));
+                commitProgress(log, partition, last, acceptGaps(log, partition, moved, requested));
             }
         }
         if (!unknown.isEmpty()) {
@@ -106,10 +106,14 @@ public final class MoveInput {
 
     /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. */
     static void commitProgress(DamagedLog log, int partition, CommitHeader last, InputProgress progress) {
-        boolean acceptsGaps = !progress.attributes().equals(last.progress().attributes());
-        if (!acceptsGaps && progress.positions().equals(last.progress().positions())) {
+        if (progress.attributes().equals(last.progress().attributes())
+                && progress.positions().equals(last.progress().positions())) {
             return;
         }
+        log.requireSchema(partition);
+        boolean acceptsGaps = progress.positions().keySet().stream()
+                .anyMatch(topic -> InputGaps.getFirstRequiredOffset(progress, topic)
+                        > InputGaps.getFirstRequiredOffset(last.progress(), topic));
         log.applyChange(
                 "move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to "
                         + DamagedLog.formatPositions(progress)

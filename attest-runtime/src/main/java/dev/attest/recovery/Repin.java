@@ -216,7 +216,8 @@ public final class Repin {
                 "halt task " + partition + ": " + reason,
                 () -> log.readBack(log.getControlWriter().append(halt)));
         CommitHeader parent = log.findFinalCommit(partition);
-        if (parent != null) {
+        // A commit with a schema has topic IDs, by which the reseed marks its positions.
+        if (parent != null && log.describeMissingSchema(partition) == null) {
             MoveInput.commitProgress(
                     log,
                     partition,

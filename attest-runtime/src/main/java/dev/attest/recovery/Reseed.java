@@ -63,7 +63,7 @@ public final class Reseed {
         }
     }
 
-    public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, boolean mayRepeatResults) {
+    public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
         Repin.requirePinned(log);
         TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
         try (StateDirectory directory = log.getEnvironment().lockDirectory(path)) {
@@ -72,21 +72,17 @@ public final class Reseed {
                 if (content == null || !content.isComplete()) {
                     log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
                 } else {
-                    writeCopy(log, partition, directory, content, mayRepeatResults);
+                    writeCopy(log, partition, directory, content, policy);
                 }
             }
         }
     }
 
     private static void writeCopy(
-            DamagedLog log,
-            int partition,
-            StateDirectory directory,
-            TaskReport.Content content,
-            boolean mayRepeatResults) {
+            DamagedLog log, int partition, StateDirectory directory, TaskReport.Content content, ResultPolicy policy) {
         log.getSource().useSchemaOf(partition, content.commit().header());
         CommitHeader last = log.findFinalCommit(partition);
-        String missingSchema = mayRepeatResults ? null : log.describeMissingSchema(partition);
+        String missingSchema = policy.mayRepeat() ? null : log.describeMissingSchema(partition);
         if (missingSchema != null) {
             log.printLine("Task " + partition + ": skipped, because " + missingSchema);
             return;
@@ -96,9 +92,13 @@ public final class Reseed {
         CommitHeader newest = descendants.getNewest();
         boolean isAtLastCommit = last != null && last.hash().equals(newest.hash());
         InputProgress progress = isAtLastCommit
-                ? FormerPositions.getProgress(log, newest)
+                ? FormerPositions.markPositions(
+                        log,
+                        newest.progress(),
+                        log::getTopicId,
+                        content.identity().equals(log.getSource().getIdentity(partition)))
                 : markPositions(log, partition, content.identity(), newest.progress());
-        String newer = isAtLastCommit || mayRepeatResults ? null : findNewerProgress(log, partition, progress, last);
+        String newer = isAtLastCommit || policy.mayRepeat() ? null : findNewerProgress(log, partition, progress, last);
         if (newer != null) {
             log.printLine(
                     "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)

@@ -2,7 +2,6 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Map;
@@ -16,24 +15,20 @@ public final class Resume {
     private Resume() {}
 
     /** Moves each position of a former topic to the start of the current one, and then clears the task's halt. */
-    public static void clearHalts(DamagedLog log, List<Integer> partitions, boolean mayRepeatResults) {
+    public static void clearHalts(DamagedLog log, List<Integer> partitions, ResultPolicy policy) {
         Repin.requirePinned(log);
         SortedMap<Integer, CommitHeader> lastCommits = new TreeMap<>();
         partitions.forEach(partition -> Optional.ofNullable(log.findFinalCommit(partition))
                 .ifPresent(last -> lastCommits.put(partition, last)));
         lastCommits.keySet().forEach(partition -> requireOwnOffsets(log, partition));
-        if (!mayRepeatResults) {
+        partitions.forEach(log::requireSchema);
+        if (!policy.mayRepeat()) {
             requirePositions(log, partitions, lastCommits);
         }
         for (int partition : partitions) {
             CommitHeader last = lastCommits.get(partition);
             if (last != null) {
-                InputProgress progress = FormerPositions.getProgress(log, last);
-                SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
-                positions.replaceAll((topic, position) -> FormerPositions.isFormer(position)
-                        ? InputProbe.getStart(log, new TopicPartition(topic, partition))
-                        : position);
-                MoveInput.commitProgress(log, partition, last, progress.withPositions(positions));
+                MoveInput.commitProgress(log, partition, last, moveFormerPositions(log, partition, last, policy));
             }
             ControlRecord halt = log.getControl().getTask(partition).halt();
             if (halt != null) {
@@ -42,6 +37,19 @@ public final class Resume {
                         () -> log.readBack(log.getControlWriter().appendTombstone(halt)));
             }
         }
+    }
+
+    private static InputProgress moveFormerPositions(
+            DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
+        InputProgress progress = FormerPositions.getProgress(log, last);
+        InputProgress moved = progress;
+        for (var entry : progress.positions().entrySet()) {
+            if (FormerPositions.isFormer(entry.getValue())) {
+                TopicPartition input = new TopicPartition(entry.getKey(), partition);
+                moved = InputMoves.movePosition(moved, input, InputProbe.getStart(log, input), false, policy);
+            }
+        }
+        return moved;
     }
 
     /** A mirrored commit names offsets of the former changelog, at which an owner would truncate this one. */

@@ -16,6 +16,7 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.Scheduler;
 import java.nio.charset.StandardCharsets;
@@ -241,8 +242,8 @@ class DeploymentTest {
         var unusedAppend = deployment.operator.append(halt);
         deployment.deploy(withTable, 0);
         try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            MoveInput.movePositions(log, List.of(0), Map.of("input", 0L), false);
-            Resume.clearHalts(log, List.of(0), false);
+            MoveInput.movePositions(log, List.of(0), Map.of("input", 0L), false, new ResultPolicy(true, false, false));
+            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
         }
         deployment.settle();
         assertThat(deployment.readValues("output", 0)).containsExactly("a", "row");

@@ -8,6 +8,7 @@ import dev.attest.recovery.Diagnosis;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
+import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
 import java.nio.file.Files;
@@ -95,6 +96,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 return records.applyAction(action, partitions, named, deadLetterTopic) ? Main.SUCCESS : Main.FAILURE;
             }
         }
+        ResultPolicy policy = new ResultPolicy(mayRepeatResults, false, false);
         try (DamagedLog log = new DamagedLog(new KafkaRecoveryEnvironment(connection), isDryRun)) {
             switch (action) {
                 case "" -> {
@@ -103,20 +105,20 @@ public final class RecoverCommand implements Callable<Integer> {
                         return records.printFailures() || isHalted ? Main.FAILURE : Main.SUCCESS;
                     }
                 }
-                case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), mayRepeatResults);
+                case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), policy);
                 case "set-aside" ->
                     SetAside.moveCopies(log, partitions, getApplicationDirectory(log), mayRepeatResults);
                 case "reseed" -> {
                     Reseed.haltOrphanedTasks(log, partitions, getApplicationDirectory(log));
-                    Reseed.writeCopies(
-                            log, log.selectHalted(partitions), getApplicationDirectory(log), mayRepeatResults);
+                    Reseed.writeCopies(log, log.selectHalted(partitions), getApplicationDirectory(log), policy);
                 }
                 case "move-input" ->
                     MoveInput.movePositions(
                             log,
                             log.selectHalted(partitions),
                             topic == null || offset == null ? Map.of() : Map.of(topic, offset),
-                            keepsOffsets);
+                            keepsOffsets,
+                            policy);
                 case "repin" -> Repin.replaceIdentity(log);
                 case "unpin-windows" -> Repin.unpinWindows(log);
                 default ->

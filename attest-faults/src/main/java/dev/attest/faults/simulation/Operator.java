@@ -7,6 +7,7 @@ import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
+import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
 import dev.attest.store.CommitPoint;
@@ -120,12 +121,12 @@ record Operator(Environment environment, Fleet fleet, History history) {
         List<Integer> halted = log.selectHalted(List.of());
         switch (action) {
             case REPIN -> Repin.replaceIdentity(log);
-            case RESEED -> Reseed.writeCopies(log, halted, StateDisk.DIRECTORY, false);
+            case RESEED -> Reseed.writeCopies(log, halted, StateDisk.DIRECTORY, ResultPolicy.EXACT);
             case SET_ASIDE -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false);
             case MOVE_INPUT, KEEP_OFFSETS ->
-                MoveInput.movePositions(log, halted, Map.of(), action == Action.KEEP_OFFSETS);
+                MoveInput.movePositions(log, halted, Map.of(), action == Action.KEEP_OFFSETS, ResultPolicy.EXACT);
             case SET_OFFSETS -> halted.forEach(partition -> setOffsets(log, partition));
-            case RESUME -> Resume.clearHalts(log, halted, false);
+            case RESUME -> Resume.clearHalts(log, halted, ResultPolicy.EXACT);
         }
     }
 
@@ -134,7 +135,11 @@ record Operator(Environment environment, Fleet fleet, History history) {
         CommitPoint last = Objects.requireNonNull(history.getLastCommit(partition));
         for (String topic : last.header().progress().positions().keySet()) {
             MoveInput.movePositions(
-                    log, List.of(partition), Map.of(topic, history.getFirstUnprocessed(topic, partition)), false);
+                    log,
+                    List.of(partition),
+                    Map.of(topic, history.getFirstUnprocessed(topic, partition)),
+                    false,
+                    ResultPolicy.EXACT);
         }
     }
 }

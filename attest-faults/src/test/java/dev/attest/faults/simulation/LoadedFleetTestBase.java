@@ -44,7 +44,7 @@ abstract class LoadedFleetTestBase {
                 10_000,
                 3_600_000,
                 30_000,
-                FeatureLevel.LATEST);
+                getMaxFeatureLevel());
         StoreOptions storeOptions = new StoreOptions(4 << 20, 20_000, 5_000, 64 << 20, 1, 0, 4, 512);
         Scenario scenario = new Scenario(
                 taskCount,
@@ -61,7 +61,7 @@ abstract class LoadedFleetTestBase {
                 300,
                 30,
                 1,
-                0,
+                Long.MAX_VALUE,
                 1,
                 300,
                 List.of(),
@@ -84,6 +84,10 @@ abstract class LoadedFleetTestBase {
 
     /** Called before the first event. */
     void addObservers() {}
+
+    FeatureLevel getMaxFeatureLevel() {
+        return FeatureLevel.LATEST;
+    }
 
     long getWriteBufferBytes() {
         return 1 << 20;

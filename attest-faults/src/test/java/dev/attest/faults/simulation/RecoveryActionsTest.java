@@ -8,13 +8,13 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.Identities;
-import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Topics;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
+import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
 import dev.attest.store.CommitRecordDecoder;
@@ -31,42 +31,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Commands of {@code attest recover} that would skip input, repeat it or lose state if they were carried out. */
-class RecoveryActionsTest extends LoadedFleetTestBase {
-    private static final List<Integer> PARTITIONS = List.of(0);
-
-    private History history;
-    private Machine machine;
-    private StateDisk olderDisk;
-    private String input;
-
-    @Override
-    void prepareEnvironment() {
-        history = new History(environment.workload(), 1);
-    }
-
-    @BeforeEach
-    void runAndStopWorker() {
-        startWorkers(1, 0, 1, 20_000);
-        machine = fleet.machines().get(0);
-        olderDisk = machine.getDisk().copy(1);
-        input = environment.listExternalInputs().get(0);
-        runFor(10_000);
-        producer.stop();
-        stopWorker();
-    }
-
-    private void stopWorker() {
-        runFor(5_000);
-        machine.setEnabled(false);
-        machine.getProcess().requestStop();
-        assertThat(scheduler.runUntil(() -> fleet.listProcesses().isEmpty(), 90_000))
-                .isTrue();
-    }
-
+class RecoveryActionsTest extends RecoveryTestBase {
     @Test
     void reseedSkipsADiskThatIsBehindTheConsumerGroup() {
         deleteChangelogRecords();
@@ -77,7 +45,7 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
 
         process.runAction(RecoveryActionsTest::reseedTask);
 
-        assertThatThrownBy(() -> runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false)))
+        assertThatThrownBy(() -> runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT)))
                 .hasMessageContaining("has no commit");
     }
 
@@ -96,7 +64,9 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         environment.cluster().createTopic(input, 1, 1 << 20);
         publishHalt();
 
-        assertThatThrownBy(() -> runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), false)))
+        assertThatThrownBy(() -> runAction(
+                        olderDisk,
+                        log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), false, ResultPolicy.EXACT)))
                 .hasMessageContaining("repin");
     }
 
@@ -112,7 +82,7 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
 
         runAction(machine.getDisk(), Repin::replaceIdentity);
         runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
-        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         machine.setEnabled(true);
         runFor(60_000);
 
@@ -127,10 +97,10 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         stopWorker();
         runAction(machine.getDisk(), log -> {
             Reseed.haltOrphanedTasks(log, List.of(), StateDisk.DIRECTORY);
-            Reseed.writeCopies(log, log.selectHalted(List.of()), StateDisk.DIRECTORY, false);
+            Reseed.writeCopies(log, log.selectHalted(List.of()), StateDisk.DIRECTORY, ResultPolicy.EXACT);
         });
         runAction(machine.getDisk(), log -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false));
-        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         assertThat(countResultsOfOneMoreInput()).isOne();
     }
 
@@ -151,7 +121,7 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         stopWorker();
 
         runAction(olderDisk, RecoveryActionsTest::reseedTask);
-        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
 
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();
@@ -178,7 +148,7 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         publishHalt();
 
         runAction(olderDisk, RecoveryActionsTest::reseedTask);
-        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
 
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();
@@ -195,7 +165,7 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
                 .anyMatch(record -> Arrays.equals(record.value(), lastPart));
 
         runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
-        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();
     }
@@ -203,13 +173,29 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
     @Test
     void moveInputIsRefusedUntilAReseedDiscardsTheCommitWithoutASchema() {
         loseSchemaOfLastCommit();
-        Consumer<DamagedLog> moveInput = log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 0L), false);
+        Consumer<DamagedLog> moveInput =
+                log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 0L), false, REPEAT);
 
         assertThatThrownBy(() -> runAction(olderDisk, moveInput))
                 .hasMessageContainingAll("schema", "newest disk", "--repeat-results");
 
-        runAction(olderDisk, log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, true));
+        runAction(olderDisk, log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, REPEAT));
         runAction(olderDisk, moveInput);
+    }
+
+    @Test
+    void repinAndResumeDoNotHideTheCommitWithoutASchema() {
+        loseSchemaOfLastCommit();
+        recreateTopic(input);
+
+        runAction(Repin::replaceIdentity);
+        runAction(olderDisk, RecoveryTestBase::reseedTask);
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("lost the schema");
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::resumeTask);
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        assertThat(countResultsOfOneMoreInput()).isOne();
     }
 
     /** Loses every commit of a new session but the last one, which is appended again in two parts. Returns the last part. */
@@ -218,8 +204,8 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         producer.appendToAll();
         publishHalt();
         long inputEnd = environment.getPartition(input, 0).getOffsets().end();
-        runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false));
-        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false, SKIP));
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         machine.setEnabled(true);
         runFor(60_000);
         stopWorker();
@@ -256,8 +242,8 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         producer.appendToAll();
         publishHalt();
         long inputEnd = environment.getPartition(input, 0).getOffsets().end();
-        runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false));
-        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(olderDisk, log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false, SKIP));
+        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         assertThat(countResultsOfOneMoreInput()).isOne();
         producer.appendToAll();
         stopWorker();
@@ -282,7 +268,7 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
 
         runAction(machine.getDisk(), Repin::replaceIdentity);
         runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
-        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();
     }
@@ -295,10 +281,10 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         records.forEach(record ->
                 environment.cluster().append(new ProducerRecord<>(changelog, 0, record.key(), record.value())));
         runAction(machine.getDisk(), Repin::replaceIdentity);
-        assertThatThrownBy(() -> runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, true)))
+        assertThatThrownBy(() -> runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, REPEAT)))
                 .hasMessageContaining("Reseed it first");
         runAction(machine.getDisk(), RecoveryActionsTest::reseedTask);
-        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, false));
+        runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();
     }
@@ -321,38 +307,5 @@ class RecoveryActionsTest extends LoadedFleetTestBase {
         scheduler.runUntil(append::isDone, 1_000);
         assertThat(countResultsOfOneMoreInput()).isZero();
         assertThat(fleet.listCopies(0).get(0).verdict().reason()).contains("the committed position belongs to ID");
-    }
-
-    private int countResultsOfOneMoreInput() {
-        SimulatedPartition output =
-                environment.getPartition(environment.getTopics().outputs().get(0), 0);
-        long outputEnd = output.getOffsets().end();
-        producer.appendToAll();
-        machine.setEnabled(true);
-        runFor(60_000);
-        return output.readCommitted(outputEnd).size();
-    }
-
-    private static void reseedTask(DamagedLog log) {
-        Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, false);
-    }
-
-    private void runAction(StateDisk disk, Consumer<DamagedLog> action) {
-        assertThat(new RecoverProcess(environment, fleet, history, disk).runAction(action))
-                .isTrue();
-    }
-
-    private void deleteChangelogRecords() {
-        SimulatedPartition changelog =
-                environment.getPartition(environment.getTopics().getChangelog(), 0);
-        changelog.deleteBefore(changelog.getOffsets().end());
-        publishHalt();
-    }
-
-    private void publishHalt() {
-        var append = new ControlWriter(
-                        environment.cluster().connect(), environment.getTopics().getControl())
-                .append(new ControlRecord.Halt(0, "a worker's finding"));
-        assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
     }
 }

@@ -1,0 +1,62 @@
+package dev.attest.recovery;
+
+import dev.attest.execution.HandoverState;
+import dev.attest.log.InputGaps;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Replaces an input position. The offsets in an input's attributes belong to the same topic ID and history as its
+ * position, so they end where the new position leaves that history.
+ */
+final class InputMoves {
+    private InputMoves() {}
+
+    /**
+     * Returns {@code progress} with {@code input} at {@code target}.
+     *
+     * @param keepsOffsets whether the current topic has the offsets of the former one
+     * @throws IllegalStateException if an unfinished handover has offsets of a former topic
+     */
+    static InputProgress movePosition(
+            InputProgress progress,
+            TopicPartition input,
+            InputPosition target,
+            boolean keepsOffsets,
+            ResultPolicy policy) {
+        String topic = input.topic();
+        InputPosition position = Objects.requireNonNull(progress.positions().get(topic));
+        long offset = FormerPositions.getOriginalOffset(position);
+        SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+        positions.put(topic, target);
+        InputProgress moved = progress.withPositions(positions);
+        HandoverState handover = getHandover(progress, topic);
+        if (FormerPositions.isFormer(position) && !keepsOffsets) {
+            if (!policy.mayRepeat() && (!handover.isFinal() || offset < handover.endOffset())) {
+                throw new IllegalStateException(
+                        "task " + input.partition() + " has not finished replaying the former topic "
+                                + topic + ": it is at offset " + offset + ", and results exist up to offset "
+                                + handover.endOffset()
+                                + " or beyond. Run 'move-input --keep-offsets' if the offsets are unchanged. Otherwise reset the"
+                                + " application and repeat the cut-over, or pass --repeat-results");
+            }
+            return InputGaps.limitGaps(HandoverState.NONE.replaceAttribute(moved, topic), topic, 0);
+        }
+        if (target.offset() >= offset) {
+            return moved;
+        }
+        return InputGaps.limitGaps(
+                handover.limitOffsets(target.offset()).replaceAttribute(moved, topic), topic, target.offset());
+    }
+
+    /** Returns the handover of {@code topic}, in the offsets that its position had before any mark. */
+    static HandoverState getHandover(InputProgress progress, String topic) {
+        SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+        positions.replaceAll((name, position) -> new InputPosition(FormerPositions.getOriginalOffset(position), -1));
+        return HandoverState.fromProgress(progress.withPositions(positions), topic);
+    }
+}
