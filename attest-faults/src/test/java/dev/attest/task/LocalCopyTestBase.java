@@ -48,6 +48,10 @@ abstract class LocalCopyTestBase {
     final Program program = new PaymentsWorkload(scheduler).getProgram();
     final TopicPartition partition = new TopicPartition(program.getTopics().getChangelog(), 0);
     private byte nextMember;
+
+    /** The progress of the commits that {@link #appendCommit} writes. */
+    InputProgress progress = InputProgress.INITIAL;
+
     final Log log = cluster.connect();
     final SingleCommitHost host = new SingleCommitHost();
 
@@ -111,7 +115,7 @@ abstract class LocalCopyTestBase {
 
     void appendCommit(TaskStore store, WriteBuffer buffer) {
         buffer.getWindowedSet(SET.name()).add(new byte[1], new byte[] {nextMember++}, 0);
-        CommitRecord record = buffer.seal(new UUID(2, 2), 0, InputProgress.INITIAL);
+        CommitRecord record = buffer.seal(new UUID(2, 2), 0, progress);
         long offset = cluster.append(
                 Participant.encodeRecord(record, partition, 1 << 10).get(0));
         store.apply(new CommittedRecord(record, offset));

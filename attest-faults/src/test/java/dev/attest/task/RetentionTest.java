@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.commit.Participant;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.Follower;
+import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.InputPosition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +34,7 @@ class RetentionTest extends LocalCopyTestBase {
     @BeforeEach
     void appendOwnCommits() {
         appendCommit(copy.open());
+        setInputOffset(100);
         appendCommit(copy.open());
     }
 
@@ -53,6 +59,66 @@ class RetentionTest extends LocalCopyTestBase {
         assertThat(finding).isInstanceOf(LogDamageException.class).hasMessageContaining("instead");
     }
 
+    @Test
+    void forkIsReportedBeforeTheLogStartPassesTheCopy() {
+        CommitPoint own = copy.getLastCommit();
+        cluster.getPartition(partition).loseTail(own.offset());
+        continueAfterCommit(1);
+
+        Throwable finding = catchThrowable(() -> {
+            try (Retention retention = new Retention(copy, true, context)) {
+                advanceRetention(retention);
+                truncateAllCommits();
+                scheduler.runFor(Duration.ofHours(1).toMillis());
+                advanceRetention(retention);
+            }
+        });
+
+        assertThat(copy.open().getLastCommit()).isEqualTo(own);
+        assertThat(finding).isInstanceOf(LogDamageException.class).hasMessageContaining("instead");
+    }
+
+    @Test
+    void copyBelowTheLogStartIsKeptWhileItHasInputThatAForkLacks() {
+        CommitPoint own = copy.getLastCommit();
+        cluster.getPartition(partition).loseTail(own.offset());
+        setInputOffset(99);
+        continueAfterCommit(1);
+        truncateAllCommits();
+
+        runRetention();
+
+        assertThat(copy.open().getLastCommit()).isEqualTo(own);
+    }
+
+    @Test
+    void copyBelowTheLogStartIsDeletedIfTheLogCoversItsInput() {
+        continueAfterCommit(2);
+        truncateAllCommits();
+
+        runRetention();
+
+        assertThat(copy.open().getLastCommit()).isNull();
+    }
+
+    private void setInputOffset(long offset) {
+        progress = progress.withPositions(new TreeMap<>(Map.of("input", new InputPosition(offset, 0))));
+    }
+
+    /** Appends the other owner's state as a new rebuild start, and deletes the records before it. */
+    private void truncateAllCommits() {
+        long endOffset = cluster.getPartition(partition).getOffsets().end();
+        otherOwners
+                .open()
+                .exportState(
+                        new CommitChain(otherOwners.getLastCommit().header(), endOffset, new UUID(2, 2), 0),
+                        progress,
+                        1 << 20,
+                        record -> Participant.encodeRecord(record, partition, 1 << 10)
+                                .forEach(cluster::append));
+        cluster.getPartition(partition).deleteBefore(endOffset);
+    }
+
     private void continueAfterCommit(int sequence) {
         try (Follower follower = new Follower(otherOwners, changelog, host)) {
             applyCommitsUpTo(follower, sequence);
@@ -63,15 +129,19 @@ class RetentionTest extends LocalCopyTestBase {
     }
 
     private void runRetention() {
+        try (Retention retention = new Retention(copy, true, context)) {
+            scheduler.runFor(Duration.ofHours(1).toMillis());
+            advanceRetention(retention);
+        }
+    }
+
+    private void advanceRetention(Retention retention) {
         UUID id = new UUID(1, 1);
         TaskControl control = new TaskControl(
                 null, List.of(new Logged<>(new ControlRecord.Claim(0, id, id, new WorkerId(id, id), 0), 0)), null);
-        try (Retention retention = new Retention(copy, true, context)) {
-            scheduler.runFor(Duration.ofHours(1).toMillis());
-            for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs++) {
-                retention.advance(control, () -> changelog, host);
-                scheduler.runFor(1);
-            }
+        for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs++) {
+            retention.advance(control, () -> changelog, host);
+            scheduler.runFor(1);
         }
     }
 }

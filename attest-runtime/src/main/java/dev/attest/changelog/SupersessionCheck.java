@@ -4,7 +4,10 @@ import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether the changelog has continued past a copy's last commit, and can rebuild the task without the copy. */
@@ -58,12 +61,26 @@ public final class SupersessionCheck implements AutoCloseable {
             return Result.NOT_SUPERSEDED;
         }
         if (own.offset() < search.getOffsets().start()) {
-            return own.header().sequence() < last.rebuildStart().sequence() ? Result.SUPERSEDED : Result.NOT_SUPERSEDED;
+            return own.header().sequence() < last.rebuildStart().sequence()
+                            && coversInput(last.progress(), own.header().progress())
+                    ? Result.SUPERSEDED
+                    : Result.NOT_SUPERSEDED;
         }
         // After a fork, a higher sequence number is not a descendant. Only the hashes tell.
         descendants = new CommitReader(changelog, own.offset());
         descendants.useSchemaOf(own.header());
         return Result.PENDING;
+    }
+
+    /** Without hashes to compare, a fork can replace a copy only once it has processed the copy's input again. */
+    private static boolean coversInput(InputProgress logged, InputProgress own) {
+        return own.positions().entrySet().stream().allMatch(entry -> {
+            InputPosition position = logged.positions().get(entry.getKey());
+            UUID topicId = own.topicIds().get(entry.getKey());
+            return position == null
+                    || position.offset() >= entry.getValue().offset()
+                    || (topicId != null && !topicId.equals(logged.topicIds().get(entry.getKey())));
+        });
     }
 
     private Result pollDescendants(CommitReader reader) {

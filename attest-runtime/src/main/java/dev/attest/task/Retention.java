@@ -1,9 +1,11 @@
 package dev.attest.task;
 
 import dev.attest.changelog.Changelog;
+import dev.attest.changelog.ForkCheck;
 import dev.attest.changelog.SupersessionCheck;
 import dev.attest.control.TaskControl;
 import dev.attest.log.LogException;
+import dev.attest.store.CommitPoint;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ final class Retention implements AutoCloseable {
     private static final long OPEN_MS = 5_000;
     private static final long MIN_RETENTION_MS = 600_000;
 
+    /** Several times within a truncation delay, after which the log start can have passed the copy's commit. */
+    private static final int FORK_CHECKS_PER_RETENTION = 4;
+
     /** Long enough for the tasks of a restarted worker to return. */
     private static final long LOW_DISK_RETENTION_MS = 30_000;
 
@@ -26,6 +31,8 @@ final class Retention implements AutoCloseable {
     private long sinceMs;
     private @Nullable SupersessionCheck check;
     private boolean isDeleted;
+    private @Nullable ForkCheck forkCheck;
+    private long nextForkCheckMs;
 
     /** Unless {@code isExamined}, reads the evidence once, for the worker's report. */
     Retention(LocalCopy copy, boolean isExamined, WorkerContext context) {
@@ -34,6 +41,7 @@ final class Retention implements AutoCloseable {
         this.context = context;
         retentionMs = Math.max(MIN_RETENTION_MS, context.settings().truncationDelayMs());
         sinceMs = context.clock().getMonotonicMs();
+        nextForkCheckMs = sinceMs + OPEN_MS;
     }
 
     boolean isDeleted() {
@@ -50,11 +58,25 @@ final class Retention implements AutoCloseable {
             copy.close();
         }
         boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
-        if (isHeldElsewhere && !isDeleted && !copy.isForeign() && (check != null || isDeletionDue(ageMs))) {
+        if (!isHeldElsewhere || isDeleted || copy.isForeign()) {
+            close();
+        } else if (check != null || (pollForkCheck(changelog, host) && isDeletionDue(ageMs))) {
             deleteIfRebuildable(changelog, ageMs >= retentionMs, host);
-        } else {
+        }
+    }
+
+    /** Starts a check when it is due, and returns whether none is in progress. */
+    private boolean pollForkCheck(Supplier<Changelog> changelog, TaskHost host) {
+        if (forkCheck == null && !host.isClosing() && host.getNowMs() >= nextForkCheckMs) {
+            nextForkCheckMs = host.getNowMs() + retentionMs / FORK_CHECKS_PER_RETENTION;
+            copy.open();
+            CommitPoint own = copy.getLastCommit();
+            forkCheck = own == null ? null : new ForkCheck(changelog.get(), own);
+        }
+        if (forkCheck != null && forkCheck.poll()) {
             close();
         }
+        return forkCheck == null;
     }
 
     private boolean isDeletionDue(long ageMs) {
@@ -88,6 +110,10 @@ final class Retention implements AutoCloseable {
 
     @Override
     public void close() {
+        if (forkCheck != null) {
+            forkCheck.close();
+            forkCheck = null;
+        }
         if (check != null) {
             check.close();
             check = null;
