@@ -71,7 +71,8 @@ abstract class LocalCopyTestBase {
                                 2,
                                 Definition.create(program.getTopics(), program.getStores())),
                         UUID::randomUUID,
-                        taskCount -> null));
+                        taskCount -> null,
+                        List::of));
         runUntil(() -> {
             control.poll(unused -> {});
             monitor.poll();

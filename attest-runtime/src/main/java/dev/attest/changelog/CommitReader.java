@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.control.OutputOffsets;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.PositionLostException;
@@ -11,6 +12,7 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.MissingSchemaException;
 import dev.attest.store.io.ByteReader;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
 /** Reads committed records from a changelog partition: the only source of {@link CommittedRecord}s but the committer. */
@@ -29,6 +31,7 @@ public final class CommitReader implements AutoCloseable {
     private @Nullable Barrier barrier;
     private boolean hasPassedBarrier;
     private boolean recyclesBatches;
+    private @Nullable Headers lastHeaders;
     private SchemaSearch schemaSearch = SchemaSearch.NOT_STARTED;
 
     /** The first commit can need the schema of an earlier one. The cursor then goes back, and the position waits for it. */
@@ -97,6 +100,11 @@ public final class CommitReader implements AutoCloseable {
         return undecodedOffset;
     }
 
+    /** Returns the {@link OutputHeader} of the last commit that was read. */
+    public OutputOffsets getOutputOffsets() {
+        return lastHeaders == null ? OutputOffsets.EMPTY : OutputHeader.decodeHeader(lastHeaders);
+    }
+
     public long getReadBytes() {
         return readBytes;
     }
@@ -150,6 +158,7 @@ public final class CommitReader implements AutoCloseable {
                 if (commit != null && commit.offset() >= firstOffset) {
                     schemaSearch = SchemaSearch.ENDED;
                     undecodedOffset = -1;
+                    lastHeaders = batch.records().readHeaders(nextIndex - 1);
                     return commit;
                 }
             }

@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.TransactionWriter;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ public interface Participant {
     /** Takes what the task has staged, or returns null if it has nothing that may be committed. */
     @Nullable
     Share seal();
+
+    /** Precedes {@link #onCommitted}. The last commit of {@code writer} has this participant's outputs. */
+    default void onOutputsCommitted(TransactionWriter writer) {}
 
     /** Receives the record of the last share, after Kafka has confirmed the transaction. */
     void onCommitted(CommittedRecord record);

@@ -100,6 +100,7 @@ final class Transaction {
         String failure = Scheduling.describeFailure(result);
         if (failure == null) {
             long[] offsets = result.join();
+            members.keySet().forEach(participant -> participant.onOutputsCommitted(writer));
             members.forEach((participant, member) ->
                     participant.onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()])));
             listener.onCommit(getElapsedMs(nowMs), members.size(), outputs.size());

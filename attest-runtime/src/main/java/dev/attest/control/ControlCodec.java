@@ -15,6 +15,7 @@ import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlRecord.Proposal;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.program.RecordId;
+import dev.attest.store.CommitHash;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
@@ -57,6 +58,7 @@ public final class ControlCodec {
     private static final int PROPOSAL = 9;
     private static final int ENDPOINT = 10;
     private static final int PARTITIONER_REVOCATION = 11;
+    private static final int BASELINE = 34;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -104,6 +106,8 @@ public final class ControlCodec {
             key = "level/" + level.level().getNumber();
         } else if (record instanceof LevelHold) {
             key = "level-hold";
+        } else if (record instanceof ControlRecord.Baseline baseline) {
+            key = "baseline/" + baseline.partition() + "/" + baseline.generation();
         } else if (record instanceof Member member) {
             key = "member/" + member.worker().directoryId() + "/"
                     + member.worker().processId();
@@ -131,7 +135,10 @@ public final class ControlCodec {
 
     public static byte[] encodeValue(ControlRecord record, FeatureLevel featureLevel) {
         byte[] value = encodeUnwrapped(record, selectFormatVersion(record, featureLevel));
-        return record instanceof LevelHold || record instanceof Member || record instanceof Proposal
+        return record instanceof ControlRecord.Baseline
+                        || record instanceof LevelHold
+                        || record instanceof Member
+                        || record instanceof Proposal
                 ? encodeUnwrapped(
                         new Halt(WRAPPER_PARTITION, Base64.getEncoder().encodeToString(value)), 1)
                 : value;
@@ -170,6 +177,13 @@ public final class ControlCodec {
             writer.writeLong(LEVEL).writeLong(level.level().getNumber());
         } else if (record instanceof LevelHold) {
             writer.writeLong(LEVEL_HOLD);
+        } else if (record instanceof ControlRecord.Baseline baseline) {
+            writer.writeLong(BASELINE)
+                    .writeLong(baseline.partition())
+                    .writeLong(baseline.generation())
+                    .writeLong(baseline.commitHash().high())
+                    .writeLong(baseline.commitHash().low());
+            baseline.outputs().writeTo(writer);
         } else if (record instanceof Member member) {
             writer.writeLong(MEMBER)
                     .writeWorker(member.worker())
@@ -262,7 +276,7 @@ public final class ControlCodec {
     private static ControlRecord decodeUnwrapped(byte[] value) {
         WireReader reader = new WireReader("control record", value, MAX_FORMAT_VERSION);
         int type = reader.readCount();
-        if (type >= FIRST_OPTIONAL_TYPE) {
+        if (type >= FIRST_OPTIONAL_TYPE && type != BASELINE) {
             return new ControlRecord.Unknown(type);
         }
         ControlRecord record = switch (type) {
@@ -293,6 +307,12 @@ public final class ControlCodec {
                         readStores(reader));
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
             case LEVEL_HOLD -> new LevelHold();
+            case BASELINE ->
+                new ControlRecord.Baseline(
+                        reader.readCount(),
+                        reader.readLong(),
+                        new CommitHash(reader.readLong(), reader.readLong()),
+                        OutputOffsets.readFrom(reader));
             case MEMBER ->
                 new Member(
                         reader.readWorker(),

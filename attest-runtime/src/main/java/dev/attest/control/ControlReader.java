@@ -230,6 +230,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public ControlRecord.@Nullable Baseline getBaseline(int partition) {
+        return visible.getBaseline(partition);
+    }
+
+    @Override
     public Roster getRoster() {
         return visible.getRoster();
     }

@@ -2,6 +2,7 @@ package dev.attest.control;
 
 import dev.attest.api.Partitioner;
 import dev.attest.program.RecordId;
+import dev.attest.store.CommitHash;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
@@ -143,6 +144,15 @@ public sealed interface ControlRecord {
      * It needs feature level 2, and has no tombstone.
      */
     record PartitionerRevocation(int partition, Partitioner hash) implements ControlRecord {}
+
+    /**
+     * Limits the evidence of lost commits that counts against a task. The one with the highest generation applies.
+     *
+     * @param generation grows when an operator resumes the task, which supersedes the group offsets of lower generations
+     * @param outputs while the commit with {@code commitHash} is the last one, the results below these offsets are no evidence
+     */
+    record Baseline(int partition, long generation, CommitHash commitHash, OutputOffsets outputs)
+            implements ControlRecord {}
 
     /** A record of a later release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}

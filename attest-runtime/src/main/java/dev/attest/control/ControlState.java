@@ -37,6 +37,7 @@ public final class ControlState implements ControlView {
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
     private final Set<ControlRecord.PartitionerRevocation> revocations = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, ControlRecord.Baseline> baselines = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -182,6 +183,11 @@ public final class ControlState implements ControlView {
             raiseFeatureLevel(level.level());
         } else if (record instanceof ControlRecord.PartitionerRevocation revocation) {
             revocations.add(revocation);
+        } else if (record instanceof ControlRecord.Baseline baseline) {
+            baselines.merge(
+                    baseline.partition(),
+                    baseline,
+                    (previous, next) -> next.generation() >= previous.generation() ? next : previous);
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.Member member) {
@@ -237,6 +243,11 @@ public final class ControlState implements ControlView {
     @Override
     public @Nullable Agreement getAgreement() {
         return agreement;
+    }
+
+    @Override
+    public ControlRecord.@Nullable Baseline getBaseline(int partition) {
+        return baselines.get(partition);
     }
 
     @Override

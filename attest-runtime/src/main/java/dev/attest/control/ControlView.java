@@ -33,6 +33,11 @@ public interface ControlView {
 
     Roster getRoster();
 
+    /** Returns the task's baseline, or null if it has none. */
+    default ControlRecord.@Nullable Baseline getBaseline(int partition) {
+        return null;
+    }
+
     /** Returns whether the task can have keys that contradict {@code hash}, even if it has reported that hash. */
     default boolean isPartitionerRevoked(int partition, Partitioner hash) {
         return true;

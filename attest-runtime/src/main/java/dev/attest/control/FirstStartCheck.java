@@ -2,17 +2,30 @@ package dev.attest.control;
 
 import dev.attest.log.Log;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.PublishedOffset;
+import dev.attest.log.Topics;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides why the control topic has no identity record. If the changelog has records, the control topic was lost, and
- * the claims with it.
+ * the claims with it. If it has none, but the consumer group or this worker's disk shows earlier commits, every task is
+ * halted before the first identity record lets any worker run one.
  */
-final class FirstStartCheck {
+public final class FirstStartCheck {
+    /** The start of the reason of those halts. */
+    public static final String HALT_REASON = "the changelog and the control topic were empty, but ";
+
+    private static final String RECOVERY_ADVICE =
+            "the topics were lost, reseed the tasks from their disks (docs/runbook.md)";
+
     enum Result {
         PENDING,
         FIRST_START,
@@ -20,16 +33,39 @@ final class FirstStartCheck {
     }
 
     private final ControlReader control;
+    private final Reconciler reconciler;
+    private final String groupId;
+    private final List<Integer> localPartitions;
     private final List<Request<OffsetRange>> requests;
+    private final Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
     private boolean hasSeenChangelogRecords;
+    private @Nullable String haltReason;
 
-    FirstStartCheck(Log log, String changelogTopic, int partitionCount, ControlReader control, Scheduling scheduling) {
+    /** {@code localPartitions} are the tasks of which this worker's disk has a copy. */
+    FirstStartCheck(
+            Log log,
+            Topics topics,
+            int partitionCount,
+            List<Integer> localPartitions,
+            ControlReader control,
+            Scheduling scheduling) {
         this.control = control;
-        requests = IntStream.range(0, partitionCount)
-                .mapToObj(index -> new TopicPartition(changelogTopic, index))
+        this.localPartitions = localPartitions;
+        reconciler = new Reconciler(new ControlWriter(log, topics.getControl()), control, scheduling);
+        groupId = topics.applicationId();
+        requests = streamPartitions(topics.getChangelog(), partitionCount)
                 .map(partition ->
                         new Request<>("find the end of " + partition, scheduling, () -> log.getOffsets(partition)))
                 .toList();
+        List<TopicPartition> inputs = topics.inputs().stream()
+                .flatMap(topic -> streamPartitions(topic, partitionCount))
+                .toList();
+        groupOffsets = new Request<>(
+                "read the offsets of consumer group " + groupId, scheduling, () -> log.fetchPublishedOffsets(inputs));
+    }
+
+    private static Stream<TopicPartition> streamPartitions(String topic, int partitionCount) {
+        return IntStream.range(0, partitionCount).mapToObj(index -> new TopicPartition(topic, index));
     }
 
     /** Requires that the control view is caught up and has no identity record. */
@@ -37,15 +73,59 @@ final class FirstStartCheck {
         if (hasSeenChangelogRecords) {
             return Result.CONTROL_TOPIC_LOST;
         }
+        if (haltReason != null) {
+            return pollHalts(haltReason) ? Result.FIRST_START : Result.PENDING;
+        }
         if (requests.stream().filter(Request::poll).count() < requests.size()) {
             return Result.PENDING;
         }
-        if (requests.stream().allMatch(request -> request.getResult().end() == 0)) {
-            return Result.FIRST_START;
+        hasSeenChangelogRecords =
+                requests.stream().anyMatch(request -> request.getResult().end() > 0);
+        if (!hasSeenChangelogRecords) {
+            if (!groupOffsets.poll()) {
+                return Result.PENDING;
+            }
+            haltReason = findHaltReason(groupOffsets.getResult());
+            if (haltReason == null) {
+                return Result.FIRST_START;
+            }
         }
-        // Another worker may have started meanwhile. Its identity record precedes its first changelog record.
-        hasSeenChangelogRecords = true;
+        // Another worker may have started meanwhile. Its identity record precedes its changelog records and offsets.
         control.requestEnd();
         return Result.PENDING;
+    }
+
+    private @Nullable String findHaltReason(Map<TopicPartition, PublishedOffset> offsets) {
+        if (PublishedCommit.streamCommits(offsets).findAny().isPresent()) {
+            return HALT_REASON + "consumer group " + groupId + " has offsets of this application's commits. Since "
+                    + RECOVERY_ADVICE;
+        }
+        if (offsets.values().stream().anyMatch(published -> published.offset() > 0)) {
+            return HALT_REASON + "consumer group " + groupId
+                    + " has offsets. If they are another system's, use another application.id. If " + RECOVERY_ADVICE;
+        }
+        if (!localPartitions.isEmpty()) {
+            return HALT_REASON + "a worker's state directory has a copy of task " + localPartitions.get(0) + ". If "
+                    + RECOVERY_ADVICE;
+        }
+        // A worker with other evidence can have ended between its halts.
+        return IntStream.range(0, requests.size())
+                .mapToObj(partition -> control.getTask(partition).halt())
+                .filter(Objects::nonNull)
+                .map(ControlRecord.Halt::reason)
+                .filter(reason -> reason.startsWith(HALT_REASON))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether the control view has a halt of every task. */
+    private boolean pollHalts(String reason) {
+        if (!reconciler.pollReady()) {
+            return false;
+        }
+        IntStream.range(0, requests.size())
+                .filter(partition -> control.getTask(partition).halt() == null)
+                .forEach(partition -> reconciler.append(new ControlRecord.Halt(partition, reason)));
+        return reconciler.pollReady();
     }
 }

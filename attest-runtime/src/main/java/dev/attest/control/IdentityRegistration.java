@@ -121,8 +121,8 @@ final class IdentityRegistration implements AutoCloseable {
             return true;
         }
         if (firstStartCheck == null) {
-            firstStartCheck =
-                    new FirstStartCheck(log, topics.getChangelog(), getTaskCount(actual), control, scheduling);
+            firstStartCheck = new FirstStartCheck(
+                    log, topics, getTaskCount(actual), context.localPartitions().get(), control, scheduling);
         }
         FirstStartCheck.Result result = firstStartCheck.poll();
         if (result == FirstStartCheck.Result.CONTROL_TOPIC_LOST) {

@@ -1,14 +1,16 @@
 package dev.attest.execution;
 
 import dev.attest.program.ExecutionContext;
+import dev.attest.store.InputProgress;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /**
  * The partitions of each output that one task uses. Added ones stay unused, so that each key's records stay in one
  * partition and in order. The counts are committed too, because the control topic that pins them can be lost.
  */
-final class OutputPartitionCounts {
+public final class OutputPartitionCounts {
     private static final String ATTRIBUTE_PREFIX = "partitions:";
 
     private final ExecutionContext context;
@@ -24,14 +26,19 @@ final class OutputPartitionCounts {
     }
 
     private int selectCount(String topic) {
-        int count = context.queries().getPinnedPartitionCount(topic);
-        String idPrefix = Destination.describeTopic(context, topic).id() + ";";
-        String committed = context.progress().attributes().getOrDefault(ATTRIBUTE_PREFIX + topic, "");
-        if (committed.startsWith(idPrefix)) {
-            count = Math.min(count, Integer.parseInt(committed.substring(idPrefix.length())));
-        }
-        usedAttributes.put(ATTRIBUTE_PREFIX + topic, idPrefix + count);
+        UUID topicId = Destination.describeTopic(context, topic).id();
+        int count = selectCount(topic, topicId, context.queries().getPinnedPartitionCount(topic), context.progress());
+        usedAttributes.put(ATTRIBUTE_PREFIX + topic, topicId + ";" + count);
         return count;
+    }
+
+    /** Returns the partition count that a task with {@code progress} uses for {@code topic}. */
+    public static int selectCount(String topic, UUID topicId, int pinnedCount, InputProgress progress) {
+        String idPrefix = topicId + ";";
+        String committed = progress.attributes().getOrDefault(ATTRIBUTE_PREFIX + topic, "");
+        return committed.startsWith(idPrefix)
+                ? Math.min(pinnedCount, Integer.parseInt(committed.substring(idPrefix.length())))
+                : pinnedCount;
     }
 
     void saveAttributes(Map<String, String> attributes) {

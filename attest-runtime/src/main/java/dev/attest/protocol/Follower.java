@@ -5,6 +5,7 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
+import dev.attest.control.OutputOffsets;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
@@ -54,6 +55,11 @@ public final class Follower implements AutoCloseable {
     /** Returns whether the last commit that was read belongs to an unfinished snapshot. */
     boolean isInsideSnapshot() {
         return isInsideSnapshot;
+    }
+
+    /** Returns the output offsets of the copy's last commit. Requires a passed barrier. */
+    OutputOffsets getOutputOffsets() {
+        return Objects.requireNonNull(reader).getOutputOffsets();
     }
 
     Replica getCopy() {

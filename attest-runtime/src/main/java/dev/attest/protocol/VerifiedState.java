@@ -21,6 +21,7 @@ public final class VerifiedState {
     private final TaskStore store;
     private final long logStart;
     private final LogDescription description;
+    private final EvidenceWriter evidenceWriter;
     private @Nullable WriteBuffer buffer;
 
     /**
@@ -33,7 +34,8 @@ public final class VerifiedState {
             Follower follower,
             List<StoreDefinition> definitions,
             long logStart,
-            LogDescription description) {
+            LogDescription description,
+            EvidenceVerification evidence) {
         store = follower.getCopy().open();
         Changelog changelog = follower.getChangelog();
         CommitPoint last = store.getLastCommit();
@@ -50,12 +52,17 @@ public final class VerifiedState {
         }
         this.logStart = logStart;
         this.description = description;
+        evidenceWriter = evidence.createWriter();
         claim = barrier.getClaim();
         buffer = store.openWriteBuffer(definitions);
     }
 
     public SessionClaim getClaim() {
         return claim;
+    }
+
+    public EvidenceWriter getEvidenceWriter() {
+        return evidenceWriter;
     }
 
     public TaskStore getStore() {

@@ -29,6 +29,7 @@ public final class Verifier {
     private final Follower follower;
     private final Changelog changelog;
     private final LogMonitor monitor;
+    private final EvidenceVerification evidence;
     private final Scheduling scheduling;
     private final UUID barrierNonce;
     private final long topicCheckTicket;
@@ -50,6 +51,7 @@ public final class Verifier {
             Follower follower,
             long initialAppliedCount,
             LogMonitor monitor,
+            EvidenceVerification evidence,
             UUID barrierNonce,
             long timeoutMs) {
         this.timeoutMs = timeoutMs;
@@ -57,6 +59,7 @@ public final class Verifier {
         this.follower = follower;
         this.initialAppliedCount = initialAppliedCount;
         this.monitor = monitor;
+        this.evidence = evidence;
         this.barrierNonce = barrierNonce;
         changelog = follower.getChangelog();
         scheduling = changelog.scheduling();
@@ -116,6 +119,12 @@ public final class Verifier {
             waitFor("the check of the topic IDs");
             return null;
         }
+        EvidenceVerification.Status status = evidence.poll(passed);
+        if (status != EvidenceVerification.Status.ENDED) {
+            hasFailed = status == EvidenceVerification.Status.OBSOLETE;
+            waitFor(evidence.describeWait());
+            return null;
+        }
         awaited = "the verification of its rebuilt files";
         lastProgressMs = scheduling.getNowMs();
         Replica copy = follower.getCopy();
@@ -131,15 +140,14 @@ public final class Verifier {
         }
         claim.getTrace().recordStep(AcquisitionTrace.Step.VERIFIED);
         return new VerifiedState(
-                passed, follower, definitions, offsets.getResult().start(), monitor.getDescription());
+                passed, follower, definitions, offsets.getResult().start(), monitor.getDescription(), evidence);
     }
 
     private void waitFor(String description) {
-        if (claim.isAwaitingRelease()
-                || !description.equals(awaited)
-                || follower.getProgressCount() != observedProgressCount) {
+        long progressCount = follower.getProgressCount() + evidence.getProgressCount();
+        if (claim.isAwaitingRelease() || !description.equals(awaited) || progressCount != observedProgressCount) {
             awaited = description;
-            observedProgressCount = follower.getProgressCount();
+            observedProgressCount = progressCount;
             lastProgressMs = scheduling.getNowMs();
         }
         if (scheduling.hasReached(lastProgressMs + timeoutMs)) {
@@ -159,6 +167,7 @@ public final class Verifier {
             commitBeforeBarrier = follower.getCopy().getLastCommit();
             barrier = exclusive.appendBarrier(changelog, barrierNonce);
             follower.expectBarrier(barrier);
+            evidence.requestOutputEnds();
             claim.getTrace().recordStep(AcquisitionTrace.Step.FENCED);
         }
         long barrierOffset = barrier == null ? -1 : barrier.getOffset();

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.control.FirstStartCheck;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,8 +23,11 @@ final class FormerTopicIds {
         return reason + PREFIX + ids;
     }
 
-    /** Returns the IDs by topic name, unless {@code halt} is null or not a repin's. */
+    /** Returns the IDs by topic name, unless {@code halt} is null or not a repin's. After a lost control topic, none is known. */
     static Optional<Map<String, UUID>> parseIds(ControlRecord.@Nullable Halt halt) {
+        if (halt != null && halt.reason().startsWith(FirstStartCheck.HALT_REASON)) {
+            return Optional.of(Map.of());
+        }
         if (halt == null || !halt.reason().contains(PREFIX)) {
             return Optional.empty();
         }

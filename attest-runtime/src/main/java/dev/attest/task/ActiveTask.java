@@ -5,12 +5,14 @@ import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.log.LogReader;
+import dev.attest.log.TransactionWriter;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.Program;
 import dev.attest.protocol.AcquisitionTrace;
 import dev.attest.protocol.Backpressure;
+import dev.attest.protocol.EvidenceWriter;
 import dev.attest.protocol.InputTopicIds;
 import dev.attest.protocol.MigrationReader;
 import dev.attest.protocol.SessionClaim;
@@ -119,6 +121,10 @@ final class ActiveTask implements Participant {
 
     Agreement getAgreement() {
         return agreement;
+    }
+
+    EvidenceWriter getEvidenceWriter() {
+        return state.getEvidenceWriter();
     }
 
     Execution getExecution() {
@@ -309,7 +315,8 @@ final class ActiveTask implements Participant {
                         claim.getClaimOffset(),
                         failures.saveSignatures(staged.progress()).withTopicIds(inputIds));
             }
-            List<ProducerRecord<byte[], byte[]>> parts = Participant.encodeRecord(record, changelog, maxPartBytes);
+            List<ProducerRecord<byte[], byte[]>> parts =
+                    state.getEvidenceWriter().encodeRecord(record, maxPartBytes);
             isInFlight = true;
             claim.getTrace().recordStep(AcquisitionTrace.Step.COMMIT_STARTED);
             return new Share(outputs, record, parts);
@@ -317,6 +324,11 @@ final class ActiveTask implements Participant {
             failStore(e);
             return null;
         }
+    }
+
+    @Override
+    public void onOutputsCommitted(TransactionWriter writer) {
+        state.getEvidenceWriter().updateOutputOffsets(writer);
     }
 
     @Override

@@ -8,7 +8,9 @@ import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
+import dev.attest.log.PublishedOffset;
 import dev.attest.program.ProcessingException;
+import dev.attest.protocol.EvidenceVerification;
 import dev.attest.protocol.Follower;
 import dev.attest.protocol.LateClaims;
 import dev.attest.protocol.SessionClaim;
@@ -17,7 +19,6 @@ import dev.attest.protocol.Verifier;
 import dev.attest.runtime.Backoff;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
-import dev.attest.store.InputPosition;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreException;
 import dev.attest.store.UnsupportedFormatException;
@@ -95,9 +96,11 @@ public final class Task {
     }
 
     /** Returns the committed input positions of a running task, or none. */
-    public Map<String, InputPosition> getCommittedPositions() {
+    public Map<TopicPartition, PublishedOffset> createGroupOffsets() {
         CommitPoint last = phase instanceof Running ? copy.getLastCommit() : null;
-        return last == null ? Map.of() : last.header().progress().positions();
+        return last == null
+                ? Map.of()
+                : ((Running) phase).task().getEvidenceWriter().createGroupOffsets(last.header());
     }
 
     /** Returns whether the task holds nothing of its host, and detaches it if so. */
@@ -281,6 +284,8 @@ public final class Task {
                                 follower,
                                 following instanceof Standby ? previousAppliedCount : 0,
                                 context.monitor(),
+                                new EvidenceVerification(
+                                        follower, context.program(), context.monitor(), context.ownership()),
                                 host.createId(),
                                 context.settings().progressTimeoutMs()),
                         new InputPrefetch(

@@ -93,7 +93,8 @@ final class ControlLoop extends Loop {
                         member,
                         nonces,
                         taskCount -> new CommittedInputSearch(
-                                log, program.getTopics().getChangelog(), taskCount, this)));
+                                log, program.getTopics().getChangelog(), taskCount, this),
+                        environment.directory()::listPartitions));
         upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces);
         context = new WorkerContext(
                 settings,

@@ -182,11 +182,7 @@ final class TaskLoop extends Loop {
                                 * context.ownership().control().getRoster().getMemberCount());
         Map<TopicPartition, PublishedOffset> offsets = new HashMap<>();
         for (HostedTask hosted : tasks) {
-            Task task = hosted.task;
-            task.getCommittedPositions()
-                    .forEach((topic, position) -> offsets.put(
-                            new TopicPartition(topic, task.getPartition()),
-                            new PublishedOffset(position.offset(), "")));
+            offsets.putAll(hosted.task.createGroupOffsets());
         }
         if (!offsets.isEmpty() && (!offsets.equals(publishedOffsets) || getNowMs() >= nextRepublishMs)) {
             nextRepublishMs = getNowMs() + OFFSET_REPUBLISH_INTERVAL_MS;

@@ -59,10 +59,10 @@ public final class ResetCommand implements Runnable {
         try (Admin admin = connection.connectAdmin()) {
             List<String> internalTopics = listInternalTopics(admin, config);
             if (mode.isExecution) {
+                deleteGroup(admin, applicationId);
                 // The control topic goes last: while it exists, a worker refuses to start on recreated topics.
                 internalTopics.forEach(topic -> ClusterAdmin.getResult(
                         admin.deleteTopics(List.of(topic)).all()));
-                deleteGroup(admin, applicationId);
             }
             String verb = mode.isDryRun ? "Would delete" : "Deleted";
             internalTopics.forEach(topic -> System.out.println(verb + " topic " + topic));

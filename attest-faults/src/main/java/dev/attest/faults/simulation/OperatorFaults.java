@@ -33,7 +33,15 @@ record OperatorFaults(Environment environment, Fleet fleet, FaultSchedule schedu
     }
 
     /** Mounts a disk that holds one task of another cluster. The repair is to replace the disk. */
+    /** Does nothing before the application's first barrier: at a first start, such a disk rightly halts every task. */
     void mountForeignDisk(Machine machine) {
+        if (environment
+                        .getPartition(environment.getTopics().getChangelog(), 0)
+                        .getOffsets()
+                        .end()
+                == 0) {
+            return;
+        }
         StateDisk disk = StateDisk.createEmpty(environment.drawSeed());
         int partition = environment.drawPartition();
         UUID id = new UUID(environment.drawSeed(), 0);

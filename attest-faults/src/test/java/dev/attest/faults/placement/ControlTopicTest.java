@@ -103,7 +103,8 @@ class ControlTopicTest {
                                 2,
                                 Definition.create(program.getTopics(), program.getStores())),
                         UUID::randomUUID,
-                        taskCount -> null));
+                        taskCount -> null,
+                        List::of));
 
         Host() {
             super(scheduler);

@@ -1,0 +1,115 @@
+package dev.attest.changelog;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.OutputOffsets;
+import dev.attest.control.PublishedCommit;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.PublishedOffset;
+import dev.attest.store.CommitHash;
+import dev.attest.store.CommitPoint;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a task's last commit with the evidence outside the changelog: the consumer group and the outputs. A later
+ * commit explains any finding, so the caller must rule one out afterwards.
+ */
+public final class LostCommitCheck {
+    /** An output topic to whose partition only this task writes, and that partition's high watermark. */
+    public record OutputEnd(String topic, UUID topicId, long offset) {}
+
+    private final Changelog changelog;
+    private final @Nullable CommitPoint last;
+    private final ControlRecord.Baseline baseline;
+    private final Map<TopicPartition, OrphanResultSearch> searches = new LinkedHashMap<>();
+
+    /**
+     * Creates the check of a changelog that ends with {@code last}.
+     *
+     * @param headerOffsets the {@link OutputHeader} of {@code last}
+     * @param recorded the task's baseline in the control topic
+     */
+    public LostCommitCheck(
+            Changelog changelog,
+            @Nullable CommitPoint last,
+            OutputOffsets headerOffsets,
+            ControlRecord.@Nullable Baseline recorded) {
+        this.changelog = changelog;
+        this.last = last;
+        CommitHash hash = last == null ? CommitHash.NONE : last.header().hash();
+        baseline = recorded != null && recorded.commitHash().equals(hash)
+                ? recorded
+                : new ControlRecord.Baseline(
+                        changelog.partition().partition(),
+                        recorded == null ? 0 : recorded.generation(),
+                        hash,
+                        headerOffsets);
+    }
+
+    /** Returns the baseline of the last commit. */
+    public ControlRecord.Baseline getBaseline() {
+        return baseline;
+    }
+
+    /** Describes a commit that the task's group {@code offsets} name and the changelog lacks, or returns null. */
+    public @Nullable String findGroupEvidence(Map<TopicPartition, PublishedOffset> offsets, UUID changelogId) {
+        return PublishedCommit.streamCommits(offsets)
+                .filter(commit -> commit.generation() >= baseline.generation()
+                        && commit.isMissingFrom(changelogId, last == null ? null : last.header()))
+                .max(Comparator.comparingLong(PublishedCommit::sequence))
+                .map(commit -> "the consumer group is ahead of the log: its offsets are of commit " + commit.sequence()
+                        + " (hash " + commit.hash() + "), but " + describeLogEnd())
+                .orElse(null);
+    }
+
+    /** Starts to search {@code output}, and returns false if the baseline has no offset in it. */
+    public boolean startSearch(OutputEnd output, long changelogEnd) {
+        Long startOffset = baseline.outputs().findOffset(output.topicId());
+        if (startOffset != null && startOffset < output.offset()) {
+            TopicPartition partition =
+                    new TopicPartition(output.topic(), changelog.partition().partition());
+            searches.put(
+                    partition,
+                    new OrphanResultSearch(
+                            changelog,
+                            new OffsetRange(last == null ? 0 : last.offset(), changelogEnd),
+                            partition,
+                            new OffsetRange(startOffset, output.offset())));
+        }
+        return startOffset != null;
+    }
+
+    /** Returns whether all searches have ended. Only a caller that has fenced the task's sessions {@code awaitsMarkers}. */
+    public boolean pollSearches(boolean awaitsMarkers) {
+        return searches.values().stream()
+                        .filter(search -> search.poll(awaitsMarkers))
+                        .count()
+                == searches.size();
+    }
+
+    /** Returns a number that grows while the searches advance. */
+    public long getProgressCount() {
+        return searches.values().stream()
+                .mapToLong(OrphanResultSearch::getProgressCount)
+                .sum();
+    }
+
+    /** Describes a result of a commit that the changelog lacks, or returns null, once the searches have ended. */
+    public @Nullable String findOutputEvidence() {
+        return searches.entrySet().stream()
+                .filter(entry -> entry.getValue().getOrphanOffset() >= 0)
+                .findFirst()
+                .map(entry ->
+                        "the output is ahead of the log: " + entry.getKey() + " has a later commit's result at offset "
+                                + entry.getValue().getOrphanOffset() + ", but " + describeLogEnd())
+                .orElse(null);
+    }
+
+    private String describeLogEnd() {
+        return changelog.partition() + (last == null ? " has no commit" : " ends with " + ChainCheck.describe(last));
+    }
+}

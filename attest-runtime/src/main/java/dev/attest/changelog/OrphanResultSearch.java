@@ -1,0 +1,114 @@
+package dev.attest.changelog;
+
+import dev.attest.log.BatchHeader;
+import dev.attest.log.OffsetRange;
+import dev.attest.runtime.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Searches one output partition, to which only this task writes, for an orphan result: one that a session of the
+ * application has committed in a transaction of which the changelog has no record.
+ */
+final class OrphanResultSearch {
+    /** Bounds the cost of other producers' records. Beyond it, the evidence counts as missing. */
+    private static final int MAX_PAGE_COUNT = 512;
+
+    private final Changelog changelog;
+    private final long changelogEnd;
+    private final long outputEnd;
+    private final BatchScan changelogScan;
+    private final BatchScan outputScan;
+    private final List<BatchHeader> changelogBatches = new ArrayList<>();
+
+    /** The first batch of each output transaction without a marker so far, by producer ID. */
+    private final Map<Long, BatchHeader> undecided = new LinkedHashMap<>();
+
+    private final List<BatchHeader> committed = new ArrayList<>();
+    private final Map<Long, Request<Boolean>> producerLookups = new HashMap<>();
+    private int pageCount;
+    private long orphanOffset = -1;
+
+    /** The transactions of the task's results in {@code outputRange} are in {@code changelogRange} unless they are lost. */
+    OrphanResultSearch(
+            Changelog changelog, OffsetRange changelogRange, TopicPartition output, OffsetRange outputRange) {
+        this.changelog = changelog;
+        changelogEnd = changelogRange.end();
+        outputEnd = outputRange.end();
+        changelogScan =
+                new BatchScan(changelog.log(), changelog.partition(), changelogRange.start(), changelog.scheduling());
+        outputScan = new BatchScan(changelog.log(), output, outputRange.start(), changelog.scheduling());
+    }
+
+    /** Returns a number that grows while the search advances. */
+    long getProgressCount() {
+        return changelogScan.getPosition() + outputScan.getPosition();
+    }
+
+    /** Returns the offset of an orphan result, or -1, after {@link #poll} has returned true. */
+    long getOrphanOffset() {
+        return orphanOffset;
+    }
+
+    /** Returns whether the search has ended. If {@code awaitsMarkers}, it waits for those of the application's sessions. */
+    boolean poll(boolean awaitsMarkers) {
+        if (changelogScan.getPosition() < changelogEnd) {
+            changelogScan.pollBatches().stream()
+                    .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
+                    .forEach(changelogBatches::add);
+        }
+        if (needsOutputBatches(awaitsMarkers)) {
+            List<BatchHeader> batches = outputScan.pollBatches();
+            pageCount += batches.isEmpty() ? 0 : 1;
+            batches.forEach(this::addOutputBatch);
+        }
+        committed.removeIf(this::isInChangelog);
+        undecided.values().removeIf(this::isInChangelog);
+        if (changelogScan.getPosition() >= changelogEnd) {
+            committed.removeIf(batch -> hasLookupResult(batch, /* isSession= */ false));
+            if (outputScan.getPosition() >= outputEnd) {
+                undecided.values().removeIf(batch -> hasLookupResult(batch, /* isSession= */ false));
+            }
+            orphanOffset = committed.stream()
+                    .filter(batch -> hasLookupResult(batch, /* isSession= */ true))
+                    .mapToLong(BatchHeader::baseOffset)
+                    .findFirst()
+                    .orElse(-1);
+        }
+        return orphanOffset >= 0 || (committed.isEmpty() && !needsOutputBatches(awaitsMarkers));
+    }
+
+    private boolean needsOutputBatches(boolean awaitsMarkers) {
+        return pageCount < MAX_PAGE_COUNT
+                && (outputScan.getPosition() < outputEnd || (awaitsMarkers && !undecided.isEmpty()));
+    }
+
+    private void addOutputBatch(BatchHeader batch) {
+        if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL && batch.baseOffset() < outputEnd) {
+            undecided.putIfAbsent(batch.producerId(), batch);
+        } else if (batch.isMarker()) {
+            BatchHeader first = undecided.remove(batch.producerId());
+            if (first != null && batch.kind() == BatchHeader.Kind.COMMIT) {
+                committed.add(first);
+            }
+        }
+    }
+
+    private boolean isInChangelog(BatchHeader batch) {
+        return changelogBatches.stream().anyMatch(batch::hasSameTransaction);
+    }
+
+    private boolean hasLookupResult(BatchHeader batch, boolean isSession) {
+        Request<Boolean> lookup = producerLookups.computeIfAbsent(
+                batch.producerId(),
+                id -> new Request<>(
+                        "identify producer ID " + id,
+                        changelog.scheduling(),
+                        () -> changelog.log().isSessionProducer(id)));
+        return lookup.poll() && lookup.getResult() == isSession;
+    }
+}

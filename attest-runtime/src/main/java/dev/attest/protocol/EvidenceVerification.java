@@ -1,0 +1,188 @@
+package dev.attest.protocol;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.changelog.LostCommitCheck;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.LogMonitor;
+import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.log.PublishedOffset;
+import dev.attest.program.Program;
+import dev.attest.runtime.Request;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.InputProgress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The step of an acquisition that runs the {@link LostCommitCheck}. */
+public final class EvidenceVerification {
+    /** The results of {@link #poll}. */
+    enum Status {
+        PENDING,
+        ENDED,
+        /** A later owner has committed. */
+        OBSOLETE
+    }
+
+    private final Follower follower;
+    private final Changelog changelog;
+    private final Program program;
+    private final LogMonitor monitor;
+    private final OwnershipContext ownership;
+    private final UUID changelogId;
+    private final Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
+    private final Map<String, Request<Long>> outputEndRequests = new TreeMap<>();
+    private List<LostCommitCheck.OutputEnd> outputEnds = List.of();
+    private @Nullable LostCommitCheck check;
+    private @Nullable String finding;
+    private @Nullable Request<Long> endAfterFinding;
+    private boolean hasCompleteBaseline = true;
+    private boolean hasEnded;
+    private String awaited = "";
+
+    /** Starts to read the consumer group. */
+    public EvidenceVerification(Follower follower, Program program, LogMonitor monitor, OwnershipContext ownership) {
+        this.follower = follower;
+        this.program = program;
+        this.monitor = monitor;
+        this.ownership = ownership;
+        changelog = follower.getChangelog();
+        changelogId = monitor.getChangelog().id();
+        List<TopicPartition> inputs = program.getTopics().inputs().stream()
+                .map(topic -> new TopicPartition(topic, changelog.partition().partition()))
+                .toList();
+        groupOffsets = new Request<>(
+                "read the consumer group's offsets of " + inputs,
+                changelog.scheduling(),
+                () -> changelog.log().fetchPublishedOffsets(inputs));
+    }
+
+    /** Requires that all earlier claims are fenced, so that these ends cover each of their results. */
+    void requestOutputEnds() {
+        program.listPartitionPreservingOutputs().stream()
+                .filter(topic -> monitor.getPinnedPartitionCount(topic)
+                        >= monitor.getChangelog().getPartitionCount())
+                .forEach(topic -> outputEndRequests.put(topic, requestEnd(topic)));
+    }
+
+    private Request<Long> requestEnd(String topic) {
+        TopicPartition partition =
+                new TopicPartition(topic, changelog.partition().partition());
+        return new Request<>(
+                "find the end of " + partition,
+                changelog.scheduling(),
+                () -> changelog.log().getHighWatermark(partition));
+    }
+
+    String describeWait() {
+        return awaited;
+    }
+
+    /** Returns a number that grows while the outputs are read. */
+    long getProgressCount() {
+        return check == null ? 0 : check.getProgressCount();
+    }
+
+    /** Advances the check of a copy that has passed {@code barrier}. */
+    Status poll(PassedBarrier barrier) {
+        if (hasEnded) {
+            return Status.ENDED;
+        }
+        if (endAfterFinding == null) {
+            awaited = "the comparison with its outputs";
+            if (check == null && outputEndRequests.values().stream().allMatch(Request::poll)) {
+                check = startCheck(barrier);
+            }
+            if (check == null || !check.pollSearches(/* awaitsMarkers= */ true)) {
+                return Status.PENDING;
+            }
+            awaited = "the offsets of the consumer group";
+            if (!groupOffsets.poll()) {
+                return Status.PENDING;
+            }
+            finding = check.findOutputEvidence();
+            finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
+            if (finding == null) {
+                hasEnded = true;
+                recordMissingBaseline(check.getBaseline(), barrier);
+                return Status.ENDED;
+            }
+            endAfterFinding = requestEnd(changelog.partition().topic());
+        }
+        // A late reply can be evidence of a later owner's commit, which is below this end.
+        awaited = "the end of " + changelog.partition();
+        if (!endAfterFinding.poll() || follower.getPosition() < endAfterFinding.getResult()) {
+            return Status.PENDING;
+        }
+        if (hasLaterCommit(barrier)) {
+            return Status.OBSOLETE;
+        }
+        hasEnded = true;
+        return Status.ENDED;
+    }
+
+    /** Throws {@link LogDamageException} if the changelog has lost commits. Requires {@link Status#ENDED}. */
+    void checkResult() {
+        if (finding != null) {
+            throw new LogDamageException(finding);
+        }
+    }
+
+    private boolean hasLaterCommit(PassedBarrier barrier) {
+        CommitPoint last = follower.getCopy().getLastCommit();
+        return last != null && last.offset() > barrier.getOffset();
+    }
+
+    private LostCommitCheck startCheck(PassedBarrier barrier) {
+        CommitPoint last = follower.getCopy().getLastCommit();
+        InputProgress progress =
+                last == null ? InputProgress.INITIAL : last.header().progress();
+        // With another partition count than the tasks', records go to the partition of their key's hash.
+        outputEnds = outputEndRequests.entrySet().stream()
+                .map(entry -> new LostCommitCheck.OutputEnd(
+                        entry.getKey(),
+                        Objects.requireNonNull(monitor.getDescription().topics().get(entry.getKey()))
+                                .id(),
+                        entry.getValue().getResult()))
+                .filter(end -> monitor.getChangelog().getPartitionCount()
+                        == OutputPartitionCounts.selectCount(
+                                end.topic(), end.topicId(), monitor.getPinnedPartitionCount(end.topic()), progress))
+                .toList();
+        LostCommitCheck started = new LostCommitCheck(
+                changelog,
+                last,
+                follower.getOutputOffsets(),
+                ownership.control().getBaseline(changelog.partition().partition()));
+        for (LostCommitCheck.OutputEnd end : outputEnds) {
+            hasCompleteBaseline &= started.startSearch(end, barrier.getOffset());
+        }
+        return started;
+    }
+
+    /** Covers the loss of all commits of this claim. A failed append only leaves that evidence missing. */
+    private void recordMissingBaseline(ControlRecord.Baseline baseline, PassedBarrier barrier) {
+        if (!hasCompleteBaseline && !hasLaterCommit(barrier)) {
+            var unused = ownership
+                    .writer()
+                    .append(new ControlRecord.Baseline(
+                            baseline.partition(),
+                            baseline.generation(),
+                            baseline.commitHash(),
+                            createWriter().getOutputOffsets()));
+        }
+    }
+
+    /** Requires {@link Status#ENDED}. */
+    EvidenceWriter createWriter() {
+        return new EvidenceWriter(
+                changelog.partition(),
+                changelogId,
+                Objects.requireNonNull(check).getBaseline().generation(),
+                outputEnds);
+    }
+}

@@ -1,0 +1,78 @@
+package dev.attest.protocol;
+
+import dev.attest.changelog.LostCommitCheck;
+import dev.attest.changelog.OutputHeader;
+import dev.attest.commit.Participant;
+import dev.attest.control.OutputOffsets;
+import dev.attest.control.PublishedCommit;
+import dev.attest.log.PublishedOffset;
+import dev.attest.log.TransactionWriter;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+
+/** Encodes what the {@link LostCommitCheck} of a later owner needs to know about a running task's commits. */
+public final class EvidenceWriter {
+    private final TopicPartition changelog;
+    private final UUID changelogId;
+    private final long generation;
+    private final Map<TopicPartition, UUID> outputIds = new HashMap<>();
+    private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
+
+    EvidenceWriter(
+            TopicPartition changelog, UUID changelogId, long generation, List<LostCommitCheck.OutputEnd> outputEnds) {
+        this.changelog = changelog;
+        this.changelogId = changelogId;
+        this.generation = generation;
+        for (LostCommitCheck.OutputEnd end : outputEnds) {
+            outputIds.put(new TopicPartition(end.topic(), changelog.partition()), end.topicId());
+            outputOffsets = outputOffsets.withOffset(end.topicId(), end.offset());
+        }
+    }
+
+    /** Returns offsets above all results that the task has committed. */
+    OutputOffsets getOutputOffsets() {
+        return outputOffsets;
+    }
+
+    /** Notes the results of the task's transaction, which {@code writer} has just committed. */
+    public void updateOutputOffsets(TransactionWriter writer) {
+        outputIds.forEach((partition, topicId) -> {
+            long endOffset = writer.getLastEndOffset(partition);
+            if (endOffset >= 0) {
+                outputOffsets = outputOffsets.withOffset(topicId, endOffset);
+            }
+        });
+    }
+
+    /** Returns the changelog records that carry {@code record}, the last one with the {@link OutputHeader}. */
+    public List<ProducerRecord<byte[], byte[]>> encodeRecord(CommitRecord record, int maxRecordBytes) {
+        if (outputIds.isEmpty()) {
+            return Participant.encodeRecord(record, changelog, maxRecordBytes);
+        }
+        Header header = OutputHeader.encodeHeader(outputOffsets);
+        var parts = Participant.encodeRecord(
+                record, changelog, maxRecordBytes - header.key().length() - header.value().length);
+        parts.get(parts.size() - 1).headers().add(header);
+        return parts;
+    }
+
+    /** Returns the consumer group's offsets for {@code commit}, which Kafka has confirmed. */
+    public Map<TopicPartition, PublishedOffset> createGroupOffsets(CommitHeader commit) {
+        String metadata =
+                new PublishedCommit(changelogId, generation, commit.sequence(), commit.hash()).encodeMetadata();
+        Map<TopicPartition, PublishedOffset> offsets = new HashMap<>();
+        commit.progress()
+                .positions()
+                .forEach((topic, position) -> offsets.put(
+                        new TopicPartition(topic, changelog.partition()),
+                        new PublishedOffset(position.offset(), metadata)));
+        return offsets;
+    }
+}
