@@ -1,5 +1,17 @@
 package dev.attest.cli;
 
+import java.net.InetAddress;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.eclipse.jetty.io.Content;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.attest.config.ConfigurationException;
@@ -32,27 +44,40 @@ public final class HttpEndpoints implements AutoCloseable {
         CompletableFuture<Response> handleRequest(Map<String, String> parameters);
     }
 
-    private static final int THREAD_COUNT = 4;
-    private static final String REQUEST_TIMEOUT_SECONDS = "10";
+    private static final int MAX_THREAD_COUNT = 16;
+    private static final int MAX_CONNECTION_COUNT = 4_096;
+    private static final long IDLE_TIMEOUT_MS = 30_000;
+    private static final long IDLE_TIMEOUT_AT_LIMIT_MS = 500;
 
-    private final HttpServer server;
-    private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+    private final Server server = new Server(new QueuedThreadPool(MAX_THREAD_COUNT, 2));
+    private final ServerConnector connector;
+    private final boolean isLoopback;
 
-    /** Binds the port; requests wait until {@link #serve}. */
+    /** Binds the port; requests wait until {@link #serve}. No thread waits for a client. */
     public HttpEndpoints(String host, int port) {
-        // Otherwise a few unfinished requests would hold every thread.
-        System.setProperty("sun.net.httpserver.maxReqTime", REQUEST_TIMEOUT_SECONDS);
-        System.setProperty("sun.net.httpserver.nodelay", "true");
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        // The cache would take about 100 KB per connection.
+        http.setHeaderCacheSize(0);
+        connector = new ServerConnector(server, 1, 1, new HttpConnectionFactory(http));
+        connector.setHost(host);
+        connector.setPort(port);
+        connector.setIdleTimeout(IDLE_TIMEOUT_MS);
+        connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
+        server.addConnector(connector);
+        NetworkConnectionLimit limit = new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server);
+        limit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_LIMIT_MS);
+        server.addBean(limit);
         try {
-            server = HttpServer.create(new InetSocketAddress(host, port), 0);
+            isLoopback = InetAddress.getByName(host).isLoopbackAddress();
+            connector.open();
         } catch (IOException e) {
-            throw new ConfigurationException("cannot listen on " + host + ":" + port + ": " + e.getMessage(), e);
+            throw new ConfigurationException("cannot listen on " + host + ":" + port + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
         }
-        server.setExecutor(executor);
     }
 
     public int getPort() {
-        return server.getAddress().getPort();
+        return connector.getLocalPort();
     }
 
     public void serve(Map<String, Supplier<Response>> pages) {
@@ -62,43 +87,39 @@ public final class HttpEndpoints implements AutoCloseable {
     }
 
     public void serveHandlers(Map<String, Handler> handlers) {
-        server.createContext("/", exchange -> {
-            var unused = CompletableFuture.completedFuture(exchange)
-                    .thenCompose(request -> createResponse(request, handlers))
-                    .exceptionally(HttpEndpoints::createErrorResponse)
-                    .thenAcceptAsync(
-                            response -> {
-                                try (exchange) {
-                                    sendResponse(exchange, response);
-                                } catch (IOException e) {
-                                    throw new UncheckedIOException(e);
-                                }
-                            },
-                            executor);
+        server.setHandler(new org.eclipse.jetty.server.Handler.Abstract() {
+            @Override
+            public boolean handle(Request request, org.eclipse.jetty.server.Response output, Callback callback) {
+                var unused = CompletableFuture.completedFuture(handlers)
+                        .thenCompose(paths -> createResponse(request, paths))
+                        .exceptionally(HttpEndpoints::createErrorResponse)
+                        .thenAccept(response -> sendResponse(response, output, callback));
+                return true;
+            }
         });
-        server.start();
+        LifeCycle.start(server);
     }
 
     @Override
     public void close() {
-        server.stop(0);
-        executor.shutdownNow();
+        LifeCycle.stop(server);
+        connector.close();
     }
 
-    private CompletableFuture<Response> createResponse(HttpExchange exchange, Map<String, Handler> handlers) {
+    private CompletableFuture<Response> createResponse(Request request, Map<String, Handler> handlers) {
         // A page of another site must not reach a loopback server through its own DNS name.
-        String host = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Host"), "localhost");
-        if (server.getAddress().getAddress().isLoopbackAddress()
+        String host = Objects.requireNonNullElse(request.getHeaders().get("Host"), "localhost");
+        if (isLoopback
                 && !host.matches("(localhost|[0-9.]+|\\[[0-9a-f:]+])(:[0-9]+)?")) {
             return createRefusal(403, "on loopback, the Host header must be localhost or an IP address");
         }
-        if (!exchange.getRequestMethod().equals("GET")) {
+        if (!request.getMethod().equals("GET")) {
             return createRefusal(405, "only GET is allowed");
         }
-        Handler handler = handlers.get(exchange.getRequestURI().getPath());
+        Handler handler = handlers.get(request.getHttpURI().getPath());
         return handler == null
                 ? createRefusal(404, "paths: " + new TreeSet<>(handlers.keySet()))
-                : handler.handleRequest(parseParameters(exchange.getRequestURI().getRawQuery()));
+                : handler.handleRequest(parseParameters(request.getHttpURI().getQuery()));
     }
 
     private static CompletableFuture<Response> createRefusal(int statusCode, String text) {
@@ -123,13 +144,13 @@ public final class HttpEndpoints implements AutoCloseable {
         return parameters;
     }
 
-    private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
-        byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
-        exchange.getResponseHeaders().set("Content-Type", response.contentType() + "; charset=utf-8");
-        exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'");
-        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-        exchange.getResponseHeaders().set("Cache-Control", "no-store");
-        exchange.sendResponseHeaders(response.statusCode(), body.length);
-        exchange.getResponseBody().write(body);
+    private static void sendResponse(Response response, org.eclipse.jetty.server.Response output, Callback callback) {
+        output.setStatus(response.statusCode());
+        output.getHeaders()
+                .put("Content-Type", response.contentType() + "; charset=utf-8")
+                .put("Content-Security-Policy", "default-src 'self'")
+                .put("X-Content-Type-Options", "nosniff")
+                .put("Cache-Control", "no-store");
+        Content.Sink.write(output, true, response.body(), callback);
     }
 }
