@@ -1,5 +1,7 @@
 package dev.attest.peer.tls;
 
+import dev.attest.runtime.Clock;
+
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.WorkerId;
 import dev.attest.peer.PeerException;
@@ -26,7 +28,10 @@ final class PeerClient implements AutoCloseable {
     static final int MAX_REQUEST_COUNT = 128;
     private static final int MAX_IDLE_COUNT = 192;
 
-    private record IdleConnection(PeerConnection connection, boolean isBulk) {}
+    /** Address translation and firewalls forget an idle connection without closing it. */
+    static final long IDLE_TIMEOUT_MS = 3_000;
+
+    private record IdleConnection(PeerConnection connection, boolean isBulk, long sinceMs) {}
 
     private final PeerContext context;
     private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
@@ -64,6 +69,7 @@ final class PeerClient implements AutoCloseable {
     }
 
     private synchronized @Nullable PeerConnection takeIdleConnection(PeerEndpoint server, boolean isBulk) {
+        evictIdleConnections();
         for (Iterator<IdleConnection> remaining = idleConnections.iterator(); remaining.hasNext(); ) {
             IdleConnection idle = remaining.next();
             if (idle.isBulk() == isBulk && idle.connection().getFingerprint().equals(server.fingerprint())) {
@@ -80,7 +86,8 @@ final class PeerClient implements AutoCloseable {
     }
 
     private synchronized void evictIdleConnections() {
-        while (idleConnections.size() > (isClosed ? 0 : MAX_IDLE_COUNT)) {
+        long minSinceMs = Clock.SYSTEM.getMonotonicMs() - IDLE_TIMEOUT_MS;
+        while (idleConnections.size() > (isClosed ? 0 : MAX_IDLE_COUNT) || (!idleConnections.isEmpty() && idleConnections.getLast().sinceMs() < minSinceMs)) {
             PeerConnection.closeSocket(idleConnections.removeLast().connection().getSocket());
         }
     }
@@ -151,7 +158,7 @@ final class PeerClient implements AutoCloseable {
                 throw new ProtocolException("the connection has no response");
             }
             setSocket(null);
-            addIdleConnection(new IdleConnection(connection, service.isBulk()));
+            addIdleConnection(new IdleConnection(connection, service.isBulk(), Clock.SYSTEM.getMonotonicMs()));
             return response;
         }
 

@@ -28,7 +28,7 @@ final class PeerServer {
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final long REQUEST_TIMEOUT_MS = 300_000;
 
-    /** Each failed handshake delays the next one by this much, which bounds the processor time that other clients can use. */
+    /** Follows a failure of the listener, such as a lack of file descriptors. No client can cause a delay. */
     private static final long FAILURE_DELAY_MS = 20;
 
     private final PeerContext context;
@@ -38,7 +38,6 @@ final class PeerServer {
     private final SocketSet clients = new SocketSet(MAX_CONNECTION_COUNT);
     private final SocketSet watchers = new SocketSet(MAX_CONNECTION_COUNT);
     private final List<SocketSet> socketSets = List.of(handshakes, clients, watchers);
-    private final AtomicInteger failureCount = new AtomicInteger();
 
     PeerServer(PeerContext context, Map<Integer, PeerHandler> handlers, LongSupplier isolationSource) {
         this.isolationSource = isolationSource;
@@ -51,7 +50,6 @@ final class PeerServer {
         try {
             while (!listener.isClosed()) {
                 acceptConnection(listener);
-                Thread.sleep(failureCount.getAndSet(0) * FAILURE_DELAY_MS);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -60,14 +58,14 @@ final class PeerServer {
         }
     }
 
-    private void acceptConnection(ServerSocket listener) {
+    private void acceptConnection(ServerSocket listener) throws InterruptedException {
         try {
             Socket socket = listener.accept();
             handshakes.add(socket);
             context.threads().execute(() -> serveConnection(socket));
         } catch (IOException e) {
-            failureCount.incrementAndGet();
             LOGGER.debug("Cannot accept a peer connection", e);
+            Thread.sleep(FAILURE_DELAY_MS);
         }
     }
 
@@ -92,9 +90,6 @@ final class PeerServer {
         Future<?> timeout = closeAfter(socket, PeerConnection.HANDSHAKE_TIMEOUT_MS);
         try {
             return PeerConnection.acceptClient(context.tls(), socket);
-        } catch (IOException | RuntimeException e) {
-            failureCount.incrementAndGet();
-            throw e;
         } finally {
             timeout.cancel(false);
             handshakes.remove(socket);

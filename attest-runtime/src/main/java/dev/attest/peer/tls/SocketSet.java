@@ -1,10 +1,18 @@
 package dev.attest.peer.tls;
 
+import java.util.Optional;
+
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.stream.Collectors;
+
 import java.net.Socket;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** Bounds a number of open sockets by closing the least recently used one. Thread-safe. */
+/** Bounds a number of open sockets by closing the least recently used one of the address that has the most. Thread-safe. */
 final class SocketSet implements AutoCloseable {
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private int maxCount;
@@ -33,9 +41,14 @@ final class SocketSet implements AutoCloseable {
 
     private void evictSockets() {
         while (sockets.size() > maxCount) {
-            Socket oldest = sockets.iterator().next();
+            Map<Optional<InetAddress>, Long> counts = sockets.stream().collect(Collectors.groupingBy(SocketSet::findAddress, Collectors.counting()));
+            Socket oldest = Collections.max(sockets, Comparator.comparing(socket -> counts.getOrDefault(findAddress(socket), 0L)));
             sockets.remove(oldest);
             PeerConnection.closeSocket(oldest);
         }
+    }
+
+    private static Optional<InetAddress> findAddress(Socket socket) {
+        return Optional.ofNullable(socket.getInetAddress());
     }
 }

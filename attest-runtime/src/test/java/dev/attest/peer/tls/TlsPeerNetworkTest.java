@@ -1,5 +1,6 @@
 package dev.attest.peer.tls;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,6 +97,38 @@ class TlsPeerNetworkTest {
         assertThatThrownBy(() -> startNode(server.endpoint().port()))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("peer.port " + server.endpoint().port());
+    }
+
+    @Test
+    void failedHandshakesNeverPauseTheListener() throws IOException {
+        assertThat(sendQuery().join()).isEqualTo(PAYLOAD);
+        server.network().sendRequest(client.id(), PeerService.QUERY, PAYLOAD, TIMEOUT_MS).join();
+        for (int count = 0; count < 100; count++) {
+            connectSocket().close();
+            assertThat(Thread.getAllStackTraces().values())
+                    .filteredOn(stack -> Arrays.toString(stack).contains("PeerServer.acceptConnections"))
+                    .filteredOn(stack -> !Arrays.toString(stack).contains("Thread.sleep"))
+                    .hasSizeGreaterThanOrEqualTo(2);
+        }
+        assertThat(sendQuery().join()).isEqualTo(PAYLOAD);
+    }
+
+    @Test
+    void idleConnectionThatTheNetworkMayHaveDroppedIsNotReused() throws Exception {
+        PeerKey key = new PeerKey();
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            listener.setSoTimeout(20_000);
+            endpoints.put(server.id(), new PeerEndpoint("127.0.0.1", listener.getLocalPort(), key.getFingerprint()));
+            for (int count = 0; count < 2; count++) {
+                Thread.sleep(count * (PeerClient.IDLE_TIMEOUT_MS + 100));
+                CompletableFuture<byte[]> response = sendQuery();
+                Socket socket = listener.accept();
+                resources.add(socket);
+                PeerConnection connection = PeerConnection.acceptClient(key.createContext(fingerprint -> true), socket);
+                connection.writeFrame(Frame.RESPONSE, connection.readFrame(PeerNetwork.MAX_REQUEST_BYTES).payload());
+                assertThat(response.join()).isEqualTo(PAYLOAD);
+            }
+        }
     }
 
     @Test
