@@ -1,5 +1,13 @@
 package dev.attest.config;
 
+import org.apache.kafka.common.KafkaException;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.security.JaasContext;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -23,17 +31,24 @@ final class KafkaOverrides {
     private static final String PROVIDER_PREFIX = "config.providers";
     private static final List<KafkaScope> CLIENTS = List.of(KafkaScope.ADMIN, KafkaScope.CONSUMER, KafkaScope.PRODUCER);
     private static final int MAX_COMPARED_KEY_LENGTH = 100;
+    private static final int MAX_MISSPELLING_DISTANCE = 2;
+    private static final Pattern PLUGIN_KEY_PATTERN = Pattern.compile("(\\w+\\.)?((ssl|sasl)\\..*\\.class|security\\.providers)");
 
     private final Map<KafkaScope, Map<String, Object>> settingsByScope = new EnumMap<>(KafkaScope.class);
     private final Map<String, Object> redacted = new TreeMap<>();
+    private final boolean usesSasl;
 
     /** Validates {@code settings}, in which variables are already resolved. */
     KafkaOverrides(Map<String, Object> settings) {
         requireKnownKeys(settings.keySet());
+        usesSasl = settings.entrySet().stream().anyMatch(entry -> entry.getKey().endsWith("security.protocol") && entry.getValue().toString().toUpperCase(Locale.ROOT).contains("SASL"));
+        Set<String> pluginKeys = listPluginKeys(settings.keySet());
         for (KafkaScope scope : KafkaScope.values()) {
             Map<String, Object> selected = new TreeMap<>();
             new TreeMap<>(settings).forEach((key, value) -> {
-                if (key.startsWith(scope.getPrefix())) {
+                if (pluginKeys.contains(key)) {
+                    selectPluginSetting(scope, key, value, selected);
+                } else if (key.startsWith(scope.getPrefix())) {
                     String name = key.substring(scope.getPrefix().length());
                     selected.put(name, parseValue(scope, key, name, value));
                 } else if (!isWorkerKey(key) && isSharedKey(scope, key)) {
@@ -60,14 +75,51 @@ final class KafkaOverrides {
             return;
         }
         Set<String> validKeys = listValidKeys();
+        Set<String> pluginKeys = listPluginKeys(keys);
         for (String key : kafkaKeys) {
-            if (!validKeys.contains(key)) {
-                String prefix = key.substring(0, Math.min(key.length(), MAX_COMPARED_KEY_LENGTH));
+            if (!validKeys.contains(key) && !pluginKeys.contains(key)) {
+                String prefix = shortenKey(key);
                 String nearest = Collections.min(
                         validKeys, Comparator.comparingInt(validKey -> computeEditDistance(prefix, validKey)));
-                throw new ConfigurationException(
-                        "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest);
+                throw new ConfigurationException(key.contains("\"") || key.contains(";")
+                        ? "A configuration key has a quote or a semicolon: end each continued line, as of sasl.jaas.config, with a backslash"
+                        : "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest);
             }
+        }
+    }
+
+    /** With a security plug-in, returns the keys that are neither valid nor nearly so. Only the plug-in can know them. */
+    private static Set<String> listPluginKeys(Set<String> keys) {
+        if (keys.stream().noneMatch(PLUGIN_KEY_PATTERN.asMatchPredicate())) {
+            return Set.of();
+        }
+        Set<String> validKeys = listValidKeys();
+        return keys.stream()
+                .filter(key -> !isWorkerKey(key) && !key.startsWith(KafkaScope.TOPIC.getPrefix()))
+                .filter(key -> validKeys.stream().allMatch(validKey -> computeEditDistance(shortenKey(key), validKey) > MAX_MISSPELLING_DISTANCE))
+                .collect(Collectors.toSet());
+    }
+
+    private static String shortenKey(String key) {
+        return key.substring(0, Math.min(key.length(), MAX_COMPARED_KEY_LENGTH));
+    }
+
+    private void selectPluginSetting(KafkaScope scope, String key, Object value, Map<String, Object> selected) {
+        redacted.put(key, Password.HIDDEN);
+        if (key.startsWith(scope.getPrefix())) {
+            selected.put(key.substring(scope.getPrefix().length()), value);
+        } else if (scope != KafkaScope.TOPIC && CLIENTS.stream().noneMatch(client -> key.startsWith(client.getPrefix()))) {
+            selected.putIfAbsent(key, value);
+        }
+    }
+
+    /** Kafka's own message quotes the token at which its parser stopped, which can be the password. */
+    private static void requireValidJaas(String key, Password value) {
+        try {
+            JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, value));
+        } catch (IllegalArgumentException | KafkaException e) {
+            throw new ConfigurationException(key + " must name one permitted login module, as in: com.example.LoginModule"
+                    + " required name=\"value\"; Check its quotes and the final semicolon. Its text is not shown, because it is secret");
         }
     }
 
@@ -113,6 +165,9 @@ final class KafkaOverrides {
                                 ? key + " must be a string"
                                 : String.valueOf(e.getMessage()));
             }
+        }
+        if (name.equals(SaslConfigs.SASL_JAAS_CONFIG) && parsed instanceof Password jaas && usesSasl) {
+            requireValidJaas(key, jaas);
         }
         redacted.put(key, parsed);
         return parsed;

@@ -1,5 +1,7 @@
 package dev.attest.config;
 
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,5 +120,28 @@ class AttestConfigTest {
         assertThatThrownBy(() -> AttestConfig.load(directory.resolve("absent")))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("absent");
+    }
+
+    @Test
+    void malformedJaasSettingIsRefusedWithoutItsText() {
+        for (String options : List.of("username=\"u password=\"hunter2\"", "password=\"a\"hunter2\"", "password=a hunter2")) {
+            assertThatThrownBy(() -> createConfig(Map.of("security.protocol", "SASL_SSL", "producer.sasl.jaas.config", "example.Module required " + options + ";")))
+                    .hasMessageContaining("producer.sasl.jaas.config")
+                    .hasMessageNotContaining("hunter2")
+                    .hasNoCause();
+        }
+        assertThatThrownBy(() -> createConfig(Map.of("hunter2\";", ""))).hasMessageNotContaining("hunter2");
+    }
+
+    @Test
+    void securityPluginReceivesItsOwnSettings() {
+        Object bundle = List.of("hunter2");
+        AttestConfig config = createConfig(Map.of("ssl.engine.factory.class", Object.class, "example.SslBundle", bundle, "admin.example.role", "a"));
+
+        assertThat(config.getOverrides(KafkaScope.ADMIN)).containsEntry("example.SslBundle", bundle).containsEntry("example.role", "a");
+        assertThat(config.getOverrides(KafkaScope.PRODUCER)).containsEntry("example.SslBundle", bundle).doesNotContainKey("example.role");
+        assertThat(config.getOverrides(KafkaScope.TOPIC)).isEmpty();
+        assertThat(config.toString()).doesNotContain("hunter2");
+        assertThatThrownBy(() -> createConfig(Map.of("ssl.engine.factory.class", Object.class, "comit.interval.ms", 1))).hasMessageContaining("commit.interval.ms");
     }
 }
