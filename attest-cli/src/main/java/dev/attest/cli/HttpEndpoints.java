@@ -1,23 +1,8 @@
 package dev.attest.cli;
 
-import java.net.InetAddress;
-import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
-import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.util.Callback;
-import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
-import org.eclipse.jetty.io.Content;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import dev.attest.config.ConfigurationException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -25,9 +10,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only HTTP server with a fixed set of paths. */
@@ -72,7 +65,10 @@ public final class HttpEndpoints implements AutoCloseable {
             isLoopback = InetAddress.getByName(host).isLoopbackAddress();
             connector.open();
         } catch (IOException e) {
-            throw new ConfigurationException("cannot listen on " + host + ":" + port + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+            throw new ConfigurationException(
+                    "cannot listen on " + host + ":" + port + ": "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
         }
     }
 
@@ -109,8 +105,7 @@ public final class HttpEndpoints implements AutoCloseable {
     private CompletableFuture<Response> createResponse(Request request, Map<String, Handler> handlers) {
         // A page of another site must not reach a loopback server through its own DNS name.
         String host = Objects.requireNonNullElse(request.getHeaders().get("Host"), "localhost");
-        if (isLoopback
-                && !host.matches("(localhost|[0-9.]+|\\[[0-9a-f:]+])(:[0-9]+)?")) {
+        if (isLoopback && !host.matches("(localhost|[0-9.]+|\\[[0-9a-f:]+])(:[0-9]+)?")) {
             return createRefusal(403, "on loopback, the Host header must be localhost or an IP address");
         }
         if (!request.getMethod().equals("GET")) {

@@ -58,14 +58,24 @@ class HttpEndpointsTest {
             }
             assertThat(countLiveConnections()).isGreaterThanOrEqualTo(200);
             response.complete(Response.createText(200, "late"));
-            Awaitility.await().atMost(Duration.ofSeconds(25)).untilAsserted(() -> assertThat(countLiveConnections()).isLessThan(50));
+            Awaitility.await()
+                    .atMost(Duration.ofSeconds(25))
+                    .untilAsserted(() -> assertThat(countLiveConnections()).isLessThan(50));
         }
     }
 
     private static long countLiveConnections() throws JMException {
         Object histogram = ManagementFactory.getPlatformMBeanServer()
-                .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "gcClassHistogram", new Object[] {null}, new String[] {String[].class.getName()});
-        return Pattern.compile("(\\d+) +\\d+ +\\S+\\.HttpConnection\\s").matcher(histogram.toString()).results().mapToLong(match -> Long.parseLong(match.group(1))).sum();
+                .invoke(
+                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                        "gcClassHistogram",
+                        new Object[] {null},
+                        new String[] {String[].class.getName()});
+        return Pattern.compile("(\\d+) +\\d+ +\\S+\\.HttpConnection\\s")
+                .matcher(histogram.toString())
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
     }
 
     private static Socket sendRequest(HttpEndpoints endpoints) throws IOException {

@@ -1,27 +1,25 @@
 package dev.attest.config;
 
-import org.apache.kafka.common.KafkaException;
-
-import java.util.Locale;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.config.SaslConfigs;
-import org.apache.kafka.common.security.JaasContext;
-
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.security.JaasContext;
 
 /**
  * The user's settings for Kafka clients and internal topics. A key without a prefix applies to each client that defines
@@ -32,7 +30,8 @@ final class KafkaOverrides {
     private static final List<KafkaScope> CLIENTS = List.of(KafkaScope.ADMIN, KafkaScope.CONSUMER, KafkaScope.PRODUCER);
     private static final int MAX_COMPARED_KEY_LENGTH = 100;
     private static final int MAX_MISSPELLING_DISTANCE = 2;
-    private static final Pattern PLUGIN_KEY_PATTERN = Pattern.compile("(\\w+\\.)?((ssl|sasl)\\..*\\.class|security\\.providers)");
+    private static final Pattern PLUGIN_KEY_PATTERN =
+            Pattern.compile("(\\w+\\.)?((ssl|sasl)\\..*\\.class|security\\.providers)");
 
     private final Map<KafkaScope, Map<String, Object>> settingsByScope = new EnumMap<>(KafkaScope.class);
     private final Map<String, Object> redacted = new TreeMap<>();
@@ -41,7 +40,9 @@ final class KafkaOverrides {
     /** Validates {@code settings}, in which variables are already resolved. */
     KafkaOverrides(Map<String, Object> settings) {
         requireKnownKeys(settings.keySet());
-        usesSasl = settings.entrySet().stream().anyMatch(entry -> entry.getKey().endsWith("security.protocol") && entry.getValue().toString().toUpperCase(Locale.ROOT).contains("SASL"));
+        usesSasl = settings.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().endsWith("security.protocol")
+                        && entry.getValue().toString().toUpperCase(Locale.ROOT).contains("SASL"));
         Set<String> pluginKeys = listPluginKeys(settings.keySet());
         for (KafkaScope scope : KafkaScope.values()) {
             Map<String, Object> selected = new TreeMap<>();
@@ -81,9 +82,10 @@ final class KafkaOverrides {
                 String prefix = shortenKey(key);
                 String nearest = Collections.min(
                         validKeys, Comparator.comparingInt(validKey -> computeEditDistance(prefix, validKey)));
-                throw new ConfigurationException(key.contains("\"") || key.contains(";")
-                        ? "A configuration key has a quote or a semicolon: end each continued line, as of sasl.jaas.config, with a backslash"
-                        : "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest);
+                throw new ConfigurationException(
+                        key.contains("\"") || key.contains(";")
+                                ? "A configuration key has a quote or a semicolon: end each continued line, as of sasl.jaas.config, with a backslash"
+                                : "Unknown configuration key " + prefix + "; the nearest valid key is " + nearest);
             }
         }
     }
@@ -96,7 +98,9 @@ final class KafkaOverrides {
         Set<String> validKeys = listValidKeys();
         return keys.stream()
                 .filter(key -> !isWorkerKey(key) && !key.startsWith(KafkaScope.TOPIC.getPrefix()))
-                .filter(key -> validKeys.stream().allMatch(validKey -> computeEditDistance(shortenKey(key), validKey) > MAX_MISSPELLING_DISTANCE))
+                .filter(key -> validKeys.stream()
+                        .allMatch(
+                                validKey -> computeEditDistance(shortenKey(key), validKey) > MAX_MISSPELLING_DISTANCE))
                 .collect(Collectors.toSet());
     }
 
@@ -108,7 +112,8 @@ final class KafkaOverrides {
         redacted.put(key, Password.HIDDEN);
         if (key.startsWith(scope.getPrefix())) {
             selected.put(key.substring(scope.getPrefix().length()), value);
-        } else if (scope != KafkaScope.TOPIC && CLIENTS.stream().noneMatch(client -> key.startsWith(client.getPrefix()))) {
+        } else if (scope != KafkaScope.TOPIC
+                && CLIENTS.stream().noneMatch(client -> key.startsWith(client.getPrefix()))) {
             selected.putIfAbsent(key, value);
         }
     }
@@ -118,8 +123,9 @@ final class KafkaOverrides {
         try {
             JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, value));
         } catch (IllegalArgumentException | KafkaException e) {
-            throw new ConfigurationException(key + " must name one permitted login module, as in: com.example.LoginModule"
-                    + " required name=\"value\"; Check its quotes and the final semicolon. Its text is not shown, because it is secret");
+            throw new ConfigurationException(
+                    key + " must name one permitted login module, as in: com.example.LoginModule"
+                            + " required name=\"value\"; Check its quotes and the final semicolon. Its text is not shown, because it is secret");
         }
     }
 

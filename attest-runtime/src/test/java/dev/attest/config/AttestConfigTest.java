@@ -1,7 +1,5 @@
 package dev.attest.config;
 
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,8 +123,13 @@ class AttestConfigTest {
 
     @Test
     void malformedJaasSettingIsRefusedWithoutItsText() {
-        for (String options : List.of("username=\"u password=\"hunter2\"", "password=\"a\"hunter2\"", "password=a hunter2")) {
-            assertThatThrownBy(() -> createConfig(Map.of("security.protocol", "SASL_SSL", "producer.sasl.jaas.config", "example.Module required " + options + ";")))
+        for (String options :
+                List.of("username=\"u password=\"hunter2\"", "password=\"a\"hunter2\"", "password=a hunter2")) {
+            assertThatThrownBy(() -> createConfig(Map.of(
+                            "security.protocol",
+                            "SASL_SSL",
+                            "producer.sasl.jaas.config",
+                            "example.Module required " + options + ";")))
                     .hasMessageContaining("producer.sasl.jaas.config")
                     .hasMessageNotContaining("hunter2")
                     .hasNoCause();
@@ -136,12 +140,18 @@ class AttestConfigTest {
     @Test
     void securityPluginReceivesItsOwnSettings() {
         Object bundle = List.of("hunter2");
-        AttestConfig config = createConfig(Map.of("ssl.engine.factory.class", Object.class, "example.SslBundle", bundle, "admin.example.role", "a"));
+        AttestConfig config = createConfig(Map.of(
+                "ssl.engine.factory.class", Object.class, "example.SslBundle", bundle, "admin.example.role", "a"));
 
-        assertThat(config.getOverrides(KafkaScope.ADMIN)).containsEntry("example.SslBundle", bundle).containsEntry("example.role", "a");
-        assertThat(config.getOverrides(KafkaScope.PRODUCER)).containsEntry("example.SslBundle", bundle).doesNotContainKey("example.role");
+        assertThat(config.getOverrides(KafkaScope.ADMIN))
+                .containsEntry("example.SslBundle", bundle)
+                .containsEntry("example.role", "a");
+        assertThat(config.getOverrides(KafkaScope.PRODUCER))
+                .containsEntry("example.SslBundle", bundle)
+                .doesNotContainKey("example.role");
         assertThat(config.getOverrides(KafkaScope.TOPIC)).isEmpty();
         assertThat(config.toString()).doesNotContain("hunter2");
-        assertThatThrownBy(() -> createConfig(Map.of("ssl.engine.factory.class", Object.class, "comit.interval.ms", 1))).hasMessageContaining("commit.interval.ms");
+        assertThatThrownBy(() -> createConfig(Map.of("ssl.engine.factory.class", Object.class, "comit.interval.ms", 1)))
+                .hasMessageContaining("commit.interval.ms");
     }
 }

@@ -15,6 +15,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Starts a worker with metrics and health endpoints. A worker without a port never loads these classes. */
 final class MonitoredWorker {
@@ -23,16 +24,25 @@ final class MonitoredWorker {
     static RunningWorker startWorker(Application application, AttestConfig config, HttpEndpoints endpoints) {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         WorkerMetrics metrics = new WorkerMetrics(registry);
-        RunningWorker worker = Attest.start(application, config, metrics);
-        metrics.bindStatus(worker::getStatus);
+        AtomicReference<RunningWorker> started = new AtomicReference<>();
         new JvmMemoryMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new DiskSpaceMetrics(config.getStateDirectory().toFile()).bindTo(registry);
         WorkerHealth health = new WorkerHealth(config);
         endpoints.serve(Map.of(
                 "/metrics", () -> new Response(200, "text/plain; version=0.0.4", registry.scrape()),
-                "/live", () -> createResponse(health.findLivenessProblem(worker.getStatus())),
-                "/ready", () -> createResponse(health.findReadinessProblem(worker.getStatus()))));
+                "/live",
+                        () -> createResponse(Optional.ofNullable(started.get())
+                                .map(RunningWorker::getStatus)
+                                .flatMap(health::findLivenessProblem)),
+                "/ready",
+                        () -> createResponse(Optional.ofNullable(started.get())
+                                .map(RunningWorker::getStatus)
+                                .map(health::findReadinessProblem)
+                                .orElse(Optional.of("the worker connects to Kafka")))));
+        RunningWorker worker = Attest.start(application, config, metrics);
+        metrics.bindStatus(worker::getStatus);
+        started.set(worker);
         return worker;
     }
 

@@ -11,6 +11,7 @@ import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.FreePorts;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
+import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
@@ -137,7 +138,9 @@ class UnsafeClusterIT {
         String address = "127.0.0.1:" + FreePorts.choosePort();
         try (KafkaFixture fixture = new KafkaFixture(address)) {
             fixture.settings.put("admin.default.api.timeout.ms", 2_000);
-            assertOpenFails(fixture::openLog, address);
+            assertThatThrownBy(fixture::openLog)
+                    .isInstanceOf(LogException.class)
+                    .hasMessageContaining(address);
         }
     }
 

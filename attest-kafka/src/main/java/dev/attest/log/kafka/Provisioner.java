@@ -127,9 +127,11 @@ final class Provisioner {
         } catch (CompletionException e) {
             Throwable cause = Futures.unwrapCause(e);
             Object servers = config.getAdminSettings().get("bootstrap.servers");
-            throw config.createException(
-                    "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describeError(cause)),
-                    cause);
+            String message =
+                    "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describeError(cause));
+            throw cause instanceof TimeoutException || cause.getCause() instanceof TimeoutException
+                    ? new LogException(message, cause)
+                    : config.createException(message, cause);
         }
     }
 }

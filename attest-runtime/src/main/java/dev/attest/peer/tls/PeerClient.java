@@ -1,13 +1,12 @@
 package dev.attest.peer.tls;
 
-import dev.attest.runtime.Clock;
-
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.WorkerId;
 import dev.attest.peer.PeerException;
 import dev.attest.peer.PeerException.Kind;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.peer.PeerService;
+import dev.attest.runtime.Clock;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Proxy;
@@ -87,7 +86,8 @@ final class PeerClient implements AutoCloseable {
 
     private synchronized void evictIdleConnections() {
         long minSinceMs = Clock.SYSTEM.getMonotonicMs() - IDLE_TIMEOUT_MS;
-        while (idleConnections.size() > (isClosed ? 0 : MAX_IDLE_COUNT) || (!idleConnections.isEmpty() && idleConnections.getLast().sinceMs() < minSinceMs)) {
+        while (idleConnections.size() > (isClosed ? 0 : MAX_IDLE_COUNT)
+                || (!idleConnections.isEmpty() && idleConnections.getLast().sinceMs() < minSinceMs)) {
             PeerConnection.closeSocket(idleConnections.removeLast().connection().getSocket());
         }
     }

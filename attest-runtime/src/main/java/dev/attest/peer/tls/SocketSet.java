@@ -1,16 +1,14 @@
 package dev.attest.peer.tls;
 
-import java.util.Optional;
-
 import java.net.InetAddress;
-import java.util.Map;
+import java.net.Socket;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.stream.Collectors;
-
-import java.net.Socket;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Bounds a number of open sockets by closing the least recently used one of the address that has the most. Thread-safe. */
 final class SocketSet implements AutoCloseable {
@@ -41,8 +39,10 @@ final class SocketSet implements AutoCloseable {
 
     private void evictSockets() {
         while (sockets.size() > maxCount) {
-            Map<Optional<InetAddress>, Long> counts = sockets.stream().collect(Collectors.groupingBy(SocketSet::findAddress, Collectors.counting()));
-            Socket oldest = Collections.max(sockets, Comparator.comparing(socket -> counts.getOrDefault(findAddress(socket), 0L)));
+            Map<Optional<InetAddress>, Long> counts =
+                    sockets.stream().collect(Collectors.groupingBy(SocketSet::findAddress, Collectors.counting()));
+            Socket oldest = Collections.max(
+                    sockets, Comparator.comparing(socket -> counts.getOrDefault(findAddress(socket), 0L)));
             sockets.remove(oldest);
             PeerConnection.closeSocket(oldest);
         }

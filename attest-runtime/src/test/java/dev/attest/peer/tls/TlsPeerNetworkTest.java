@@ -1,6 +1,5 @@
 package dev.attest.peer.tls;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,7 +101,9 @@ class TlsPeerNetworkTest {
     @Test
     void failedHandshakesNeverPauseTheListener() throws IOException {
         assertThat(sendQuery().join()).isEqualTo(PAYLOAD);
-        server.network().sendRequest(client.id(), PeerService.QUERY, PAYLOAD, TIMEOUT_MS).join();
+        server.network()
+                .sendRequest(client.id(), PeerService.QUERY, PAYLOAD, TIMEOUT_MS)
+                .join();
         for (int count = 0; count < 100; count++) {
             connectSocket().close();
             assertThat(Thread.getAllStackTraces().values())
@@ -125,7 +126,9 @@ class TlsPeerNetworkTest {
                 Socket socket = listener.accept();
                 resources.add(socket);
                 PeerConnection connection = PeerConnection.acceptClient(key.createContext(fingerprint -> true), socket);
-                connection.writeFrame(Frame.RESPONSE, connection.readFrame(PeerNetwork.MAX_REQUEST_BYTES).payload());
+                connection.writeFrame(
+                        Frame.RESPONSE,
+                        connection.readFrame(PeerNetwork.MAX_REQUEST_BYTES).payload());
                 assertThat(response.join()).isEqualTo(PAYLOAD);
             }
         }
