@@ -20,6 +20,9 @@ public interface PartitionCheck {
      */
     OptionalInt findExpectedPartition(byte[] key, Predicate<byte[]> hasState);
 
-    /** Notes that the current record gives {@code key} state in this task. The partitioner is learned from such keys. */
+    /**
+     * Notes that the current record gives {@code key} state in this task. The partitioner is learned from such keys. Unless
+     * it is {@link Partitioner#ANY}, the task halts if no hash agrees with {@code key} and all earlier keys of all tasks.
+     */
     void addKey(byte[] key);
 }

@@ -7,7 +7,7 @@ import org.apache.kafka.common.utils.Utils;
 
 /** How the producers of an input choose a key's partition. */
 public enum Partitioner {
-    /** Each task finds out which of the {@linkplain #HASHES hashes} its keys agree with, if any. */
+    /** The application finds out which of the {@linkplain #HASHES hashes} all its keys agree with. A key that would leave none halts its task. */
     LEARNED,
     /** The default of the Java client and kafka-python. */
     MURMUR2,

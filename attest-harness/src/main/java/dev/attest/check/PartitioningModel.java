@@ -1,10 +1,6 @@
 package dev.attest.check;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.zip.CRC32;
 import org.apache.kafka.common.utils.Utils;
 
@@ -17,19 +13,33 @@ public final class PartitioningModel {
     private final String partitioner;
     private final int partition;
     private final int partitionCount;
-    private final List<String> candidates = new ArrayList<>(HASHES);
-    private final Set<ByteBuffer> firstMerchants = new HashSet<>();
+    private List<String> candidates;
 
     /** {@code partitioner} is a value of {@code --partitioner}. */
     public PartitioningModel(String partitioner, int partition, int partitionCount) {
+        this.partitioner = partitioner;
+        this.partition = partition;
+        this.partitionCount = partitionCount;
+        candidates = listCandidates(partitioner);
+    }
+
+    /** Returns the hashes that the value {@code partitioner} of {@code --partitioner} admits before the first merchant. */
+    public static List<String> listCandidates(String partitioner) {
         if (!HASHES.contains(partitioner) && !List.of(LEARNED, ANY).contains(partitioner)) {
             throw new IllegalArgumentException(
                     "partitioner is " + partitioner + "; expected learned, any or one of " + HASHES);
         }
-        this.partitioner = partitioner;
-        this.partition = partition;
-        this.partitionCount = partitionCount;
-        candidates.removeIf(name -> partitionCount == 1 || !(isLearned() || name.equals(partitioner)));
+        return HASHES.stream()
+                .filter(name -> partitioner.equals(LEARNED) || name.equals(partitioner))
+                .toList();
+    }
+
+    /** Returns those of {@code hashes} that put {@code merchant} in {@code partition}. */
+    public static List<String> filterCandidates(
+            List<String> hashes, byte[] merchant, int partition, int partitionCount) {
+        return hashes.stream()
+                .filter(name -> selectPartition(name, merchant, partitionCount) == partition)
+                .toList();
     }
 
     /** Returns whether a misrouted record halts its task, instead of being rejected. */
@@ -39,28 +49,26 @@ public final class PartitioningModel {
 
     /** Under one setting of the partitioner, no such merchant can have been accepted before. */
     public boolean isMisrouted(byte[] merchant) {
-        return !candidates.isEmpty() && !isLearning() && getExpectedPartition(merchant) != partition;
+        return !candidates.isEmpty()
+                && filterCandidates(candidates, merchant, partition, partitionCount)
+                        .isEmpty();
     }
 
     /** Returns the partition of a misrouted merchant. */
     public int getExpectedPartition(byte[] merchant) {
-        return selectPartition(candidates.get(0), merchant);
+        return selectPartition(candidates.get(0), merchant, partitionCount);
     }
 
-    /** Notes an accepted payment, and returns whether its merchant is one that the partitioner is learned from. */
+    /** Notes an accepted payment, and returns whether its merchant has removed a candidate. */
     public boolean addMerchant(byte[] merchant) {
-        if (!isLearning() || !firstMerchants.add(ByteBuffer.wrap(merchant))) {
-            return false;
+        int previousCount = candidates.size();
+        if (previousCount > 1) {
+            candidates = filterCandidates(candidates, merchant, partition, partitionCount);
         }
-        candidates.removeIf(name -> selectPartition(name, merchant) != partition);
-        return true;
+        return candidates.size() < previousCount;
     }
 
-    private boolean isLearning() {
-        return isLearned() && !candidates.isEmpty() && Math.pow(partitionCount, firstMerchants.size()) < 0x1p40;
-    }
-
-    private int selectPartition(String name, byte[] key) {
+    private static int selectPartition(String name, byte[] key, int partitionCount) {
         if (name.equals("murmur2")) {
             return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
         }

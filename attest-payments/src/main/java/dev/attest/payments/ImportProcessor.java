@@ -126,7 +126,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         }
     }
 
-    /** A row outside the partition of its merchant's payments would never be used. A learned partitioner yields to rows. */
+    /** A row outside the partition of its merchant's payments would never be used. */
     private void addMerchant(byte[] merchant) {
         if (partitioner != Partitioner.LEARNED && partitioner != Partitioner.ANY) {
             partitionCheck.findExpectedPartition(merchant, hasTotal).ifPresent(expected -> {

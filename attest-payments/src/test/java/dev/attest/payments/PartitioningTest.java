@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The partitioning rules for task 0 of 4, which learns from 20 merchants. */
+/** The partitioning rules for task 0 of 4. */
 class PartitioningTest {
     private static final Topic<String, String> INPUT = Topic.of("payments", Serdes.String(), Serdes.String());
     private static final Topic<String, String> OUTPUT = Topic.of("results", Serdes.String(), Serdes.String());
@@ -52,22 +52,38 @@ class PartitioningTest {
     @Test
     void merchantThatWasAcceptedIsNeverMisrouted() {
         acceptMerchants(Partitioner.MURMUR2, 20);
-        for (var step : List.of(
-                Map.entry(Partitioner.ANY, "EUR"),
-                Map.entry(Partitioner.MURMUR2, "USD"),
-                Map.entry(Partitioner.LEARNED, "CHF"))) {
+        for (var step : List.of(Map.entry(Partitioner.ANY, "EUR"), Map.entry(Partitioner.LEARNED, "CHF"))) {
             driver.crashAndUpgrade(createApplication(step.getKey()));
             sendPayment(STRAY, step.getValue());
             assertThat(readResults()).singleElement().asString().contains("accepted");
         }
+        assertThatThrownBy(() -> {
+                    driver.crashAndUpgrade(createApplication(Partitioner.MURMUR2));
+                    driver.processInput();
+                })
+                .hasMessageContainingAll("Cannot join", "murmur2", "Use --partitioner any");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 19})
+    void merchantThatFitsNoCandidateHaltsFromTheFirstPaymentOn(int earlierMerchantCount) {
+        acceptMerchants(Partitioner.MURMUR2, earlierMerchantCount);
+        sendPayment(STRAY, "EUR");
+        assertThatThrownBy(driver::processInput).hasMessageContainingAll("misrouted", "--partitioner any");
     }
 
     @Test
-    void disagreementAmongTheFirstMerchantsEndsTheCheck() {
-        acceptMerchants(Partitioner.MURMUR2, 19);
-        sendPayment(listMerchants(Partitioner.MURMUR2, 1).get(0), "USD");
-        sendPayment(STRAY, "EUR");
-        assertThat(readResults()).hasSize(2).allMatch(result -> result.contains("accepted"));
+    void importOfAMerchantThatAnotherTaskHasAcceptedHalts() {
+        String merchant = streamMerchants()
+                .filter(candidate -> selectPartition(Partitioner.MURMUR2, candidate) == 1
+                        && selectPartition(Partitioner.CRC32, candidate) == 0)
+                .findFirst()
+                .orElseThrow();
+        driver.sendToPartition(
+                INPUT, 1, merchant, "{\"payment_id\":\"a\",\"amount_minor\":1,\"currency\":\"EUR\"}", NOW_MS);
+        assertThat(readResults()).singleElement().asString().contains("accepted");
+        sendImport(List.of(merchant));
+        assertThatThrownBy(driver::processInput).hasMessageContainingAll("test-import", "misrouted", "partition 1");
     }
 
     @Test

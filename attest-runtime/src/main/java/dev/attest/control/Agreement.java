@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
@@ -76,6 +77,19 @@ public final class Agreement {
     /** Returns the number of definitions so far. */
     public int getEpoch() {
         return history.size();
+    }
+
+    /** Returns the epoch in which the {@link CandidateSet} began. Under {@link Partitioner#ANY} keys get state unchecked, so a new set follows. */
+    public int getCandidateEpoch() {
+        int epoch = getEpoch();
+        while (epoch > 1 && checksPartitioning(epoch) && checksPartitioning(epoch - 1)) {
+            epoch--;
+        }
+        return epoch;
+    }
+
+    private boolean checksPartitioning(int epoch) {
+        return history.get(epoch - 1).value().partitioner() != Partitioner.ANY;
     }
 
     /** Returns the offset of the control record that last changed the agreement. */

@@ -1,6 +1,7 @@
 package dev.attest.control;
 
 import dev.attest.api.Partitioner;
+import dev.attest.control.ControlRecord.CandidateUpdate;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Endpoint;
 import dev.attest.control.ControlRecord.Halt;
@@ -59,6 +60,7 @@ public final class ControlCodec {
     private static final int ENDPOINT = 10;
     private static final int PARTITIONER_REVOCATION = 11;
     private static final int BASELINE = 34;
+    private static final int CANDIDATE_UPDATE = 33;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -71,7 +73,7 @@ public final class ControlCodec {
     private static final int MAX_RESERVED_VERSION = 7;
 
     private static final Pattern KEY_PATTERN = Pattern.compile(
-            "(v\\d+|claim|placement|halt|decision|level|member|endpoint|partitioner|definition|identity)/.*|beacon|level-hold");
+            "(v\\d+|claim|placement|halt|decision|level|member|endpoint|partitioner|candidates|definition|identity)/.*|beacon|level-hold");
 
     private ControlCodec() {}
 
@@ -113,6 +115,8 @@ public final class ControlCodec {
                     + member.worker().processId();
         } else if (record instanceof Endpoint endpoint) {
             key = "endpoint/" + endpoint.worker().processId();
+        } else if (record instanceof CandidateUpdate update) {
+            key = "candidates/" + update.nonce();
         } else if (record instanceof PartitionerRevocation revocation) {
             key = "partitioner/" + revocation.partition()
                     + (revocation.hash() == Partitioner.ANY ? "" : "/" + revocation.hash());
@@ -136,6 +140,7 @@ public final class ControlCodec {
     public static byte[] encodeValue(ControlRecord record, FeatureLevel featureLevel) {
         byte[] value = encodeUnwrapped(record, selectFormatVersion(record, featureLevel));
         return record instanceof ControlRecord.Baseline
+                        || record instanceof CandidateUpdate
                         || record instanceof LevelHold
                         || record instanceof Member
                         || record instanceof Proposal
@@ -204,6 +209,14 @@ public final class ControlCodec {
                     .writeList(endpoint.unreachable(), writer::writeWorker)
                     .writeLong(endpoint.timeoutMs())
                     .writeLong(endpoint.incarnation());
+        } else if (record instanceof CandidateUpdate update) {
+            writer.writeLong(CANDIDATE_UPDATE)
+                    .writeUuid(update.nonce())
+                    .writeLong(update.epoch())
+                    .writeEnum(update.kind())
+                    .writeLong(update.partition())
+                    .writeLong(update.level().getNumber())
+                    .writeList(update.hashes(), writer::writeEnum);
         } else if (record instanceof PartitionerRevocation revocation) {
             writer.writeLong(PARTITIONER_REVOCATION)
                     .writeLong(revocation.partition())
@@ -276,7 +289,7 @@ public final class ControlCodec {
     private static ControlRecord decodeUnwrapped(byte[] value) {
         WireReader reader = new WireReader("control record", value, MAX_FORMAT_VERSION);
         int type = reader.readCount();
-        if (type >= FIRST_OPTIONAL_TYPE && type != BASELINE) {
+        if (type >= FIRST_OPTIONAL_TYPE && type != BASELINE && type != CANDIDATE_UPDATE) {
             return new ControlRecord.Unknown(type);
         }
         ControlRecord record = switch (type) {
@@ -330,6 +343,14 @@ public final class ControlCodec {
                         reader.readLong(),
                         reader.readLong());
             case PARTITIONER_REVOCATION -> new PartitionerRevocation(reader.readCount(), Partitioner.ANY);
+            case CANDIDATE_UPDATE ->
+                new CandidateUpdate(
+                        reader.readUuid(),
+                        reader.readCount(),
+                        reader.readEnum(CandidateUpdate.Kind.class),
+                        (int) reader.readLong(),
+                        FeatureLevel.fromNumber(reader.readCount()),
+                        reader.readList(() -> reader.readEnum(Partitioner.class)));
             case PROPOSAL -> new Proposal(reader.readCount(), reader.readUuid(), readDefinition(reader));
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };

@@ -250,6 +250,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public CandidateSet getCandidateSet(int epoch) {
+        return visible.getCandidateSet(epoch);
+    }
+
+    @Override
     public void close() {
         closeCursor();
         reader.close();

@@ -154,6 +154,27 @@ public sealed interface ControlRecord {
     record Baseline(int partition, long generation, CommitHash commitHash, OutputOffsets outputs)
             implements ControlRecord {}
 
+    /**
+     * Removes all but {@code hashes} from a {@link CandidateSet}. It has no tombstone.
+     *
+     * @param nonce makes the key unique to one append attempt, so that compaction keeps the order of the updates
+     * @param epoch the {@linkplain Agreement#getCandidateEpoch epoch of the set}
+     * @param level the feature level that the writer had read
+     */
+    record CandidateUpdate(
+            UUID nonce, int epoch, Kind kind, int partition, FeatureLevel level, List<Partitioner> hashes)
+            implements ControlRecord {
+        /** The {@code partition} of the seed of a new application, whose tasks are all empty. */
+        public static final int ALL_PARTITIONS = -1;
+
+        public enum Kind {
+            /** The hashes agree with the state that the task already has. */
+            SEED,
+            /** The hashes agree with a key that waits for state. The update is void if it would leave none. */
+            RESTRICTION
+        }
+    }
+
     /** A record of a later release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}
 

@@ -38,6 +38,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
     private final Set<ControlRecord.PartitionerRevocation> revocations = ConcurrentHashMap.newKeySet();
     private final Map<Integer, ControlRecord.Baseline> baselines = new ConcurrentHashMap<>();
+    private final Map<Integer, CandidateSet> candidateSets = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -188,6 +189,8 @@ public final class ControlState implements ControlView {
                     baseline.partition(),
                     baseline,
                     (previous, next) -> next.generation() >= previous.generation() ? next : previous);
+        } else if (record instanceof ControlRecord.CandidateUpdate update) {
+            candidateSets.put(update.epoch(), getCandidateSet(update.epoch()).withUpdate(update));
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.Member member) {
@@ -264,6 +267,11 @@ public final class ControlState implements ControlView {
     public boolean isPartitionerRevoked(int partition, Partitioner hash) {
         return revocations.contains(new ControlRecord.PartitionerRevocation(partition, hash))
                 || revocations.contains(new ControlRecord.PartitionerRevocation(partition, Partitioner.ANY));
+    }
+
+    @Override
+    public CandidateSet getCandidateSet(int epoch) {
+        return candidateSets.getOrDefault(epoch, CandidateSet.INITIAL);
     }
 
     void raiseFeatureLevel(FeatureLevel level) {

@@ -43,6 +43,11 @@ public interface ControlView {
         return true;
     }
 
+    /** Returns the set of the {@linkplain Agreement#getCandidateEpoch candidate epoch} {@code epoch}. */
+    default CandidateSet getCandidateSet(int epoch) {
+        return CandidateSet.INITIAL;
+    }
+
     /** A hint that the next records are needed at once; see {@link ControlNotifier}. */
     default void expediteReads() {}
 

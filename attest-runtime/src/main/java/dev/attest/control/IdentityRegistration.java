@@ -106,6 +106,10 @@ final class IdentityRegistration implements AutoCloseable {
             checkDefinition(agreement);
             isChecked = true;
         }
+        if (registered == null) {
+            PartitionerAdmission.checkNamedPartitioner(
+                    own.partitioner(), agreement, control, getTaskCount(actual), topics);
+        }
         if (agreement != handledAgreement && adoptAgreement(agreement, actual)) {
             handledAgreement = agreement;
             logDifference(agreement);
@@ -137,11 +141,19 @@ final class IdentityRegistration implements AutoCloseable {
         if (!reconciler.pollReady()) {
             return;
         }
+        FeatureLevel level = control.getFeatureLevel();
         List<Identity> identities = control.getIdentities();
         if (identities.isEmpty()
                 && !control.isLevelHeld()
                 && control.getFeatureLevel().getNumber() < member.maxLevel()) {
             reconciler.append(new ControlRecord.Level(FeatureLevel.fromNumber(member.maxLevel())));
+            return;
+        }
+        if (identities.isEmpty()
+                && own.partitioner() != Partitioner.ANY
+                && !PartitionerAdmission.hasFirstSeed(control)) {
+            reconciler.append(
+                    PartitionerAdmission.createFirstSeed(context.nonces().get(), level));
             return;
         }
         Definition first = identities.isEmpty() ? own : pollMigration(identities, actual);

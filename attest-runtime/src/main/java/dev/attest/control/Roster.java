@@ -50,6 +50,12 @@ public final class Roster {
         return level == FeatureLevel.LEVEL_1 && members.values().stream().anyMatch(Member::isVersion1);
     }
 
+    /** Returns whether a worker, present or absent, does not agree to {@code level}. */
+    public boolean hasWorkerBelow(FeatureLevel level) {
+        return !unregistered.isEmpty()
+                || members.values().stream().anyMatch(member -> member.maxLevel() < level.getNumber());
+    }
+
     List<WorkerId> listUnregistered() {
         return List.copyOf(unregistered.values());
     }

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
@@ -31,6 +32,13 @@ public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
                                         ? "is not confirmed by any commit"
                                         : definition.describeChange(agreement.getDefinition()),
                                 listWorkers(control, member -> !definition.equals(member.definition())))));
+        if (agreement != null
+                && agreement.getDefinition().partitioner() != Partitioner.ANY
+                && control.getCandidateSet(agreement.getCandidateEpoch())
+                        .getHashes()
+                        .isEmpty()) {
+            pendingChanges.add(CandidateSet.NO_CANDIDATE_ADVICE);
+        }
         return new UpgradeStatus(control.getFeatureLevel().getNumber(), List.copyOf(pendingChanges));
     }
 

@@ -75,8 +75,7 @@ final class MergeGroup {
     Stall findStall(long nowMs) {
         return wait == null
                 ? null
-                : new Stall(
-                        Stall.Cause.INPUT_UNREACHABLE, "a record waits for " + wait.getMessage(), nowMs - waitStartMs);
+                : new Stall(wait.getStallCause(), "a record waits for " + wait.getMessage(), nowMs - waitStartMs);
     }
 
     private boolean pollGates(InputRunner<?, ?> input) {

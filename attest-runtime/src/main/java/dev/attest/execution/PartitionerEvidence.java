@@ -79,6 +79,11 @@ final class PartitionerEvidence {
         return isSufficient && !isRefuted() ? candidates.get(0) : null;
     }
 
+    /** Returns the hashes that agree with all keys so far. The list changes with later keys. */
+    List<Partitioner> getCandidates() {
+        return candidates;
+    }
+
     /** Returns whether no further key can lead to a partitioner. */
     boolean isRefuted() {
         return candidates.isEmpty();

@@ -7,6 +7,7 @@ import dev.attest.api.TransientException;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
+import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Request;
 import dev.attest.store.KeyValueBuffer;
 import java.util.ArrayDeque;
@@ -20,7 +21,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link PartitionCheck} of one execution. It learns from the keys that have state ({@code journal/partitioning.md}). */
+/** The {@link PartitionCheck} of one execution. Its evidence from the keys that have state seeds the candidates of the
+ * {@link CandidateGate}, and replaces them where that is not enforced ({@code journal/partitioning.md}). */
 final class StatePartitionCheck implements PartitionCheck {
     static final String ATTRIBUTE_NAME = "partitioner";
     private static final int KEYS_PER_SLICE = 1_024;
@@ -30,6 +32,8 @@ final class StatePartitionCheck implements PartitionCheck {
     private final LogQueries queries;
     private final int partitionCount;
     private final PartitionerEvidence evidence;
+    private final PartitionerCandidates candidates;
+    private final CandidateGate gate;
     private final KeyValueBuffer store;
     private final UnaryOperator<byte[]> toInputKey;
 
@@ -53,6 +57,8 @@ final class StatePartitionCheck implements PartitionCheck {
         this.scope = scope;
         this.partitionCount = partitionCount;
         evidence = new PartitionerEvidence(ATTRIBUTE_NAME, scope.getPartition(), partitionCount);
+        candidates = queries.getPartitionerCandidates();
+        gate = new CandidateGate(candidates, configured, scope, this::pollSeed);
         store = scope.getEntries(StoreLayout.getName(binding.store()));
         StoreCodec<K> keys =
                 scope.getStores().bind(binding.store(), binding.store().keySerde());
@@ -65,7 +71,15 @@ final class StatePartitionCheck implements PartitionCheck {
 
     /** Learns from a slice of the keys that had state before the check was declared. Returns whether more are left. */
     boolean scanSlice() {
-        return isScanning() && scope.callReadOnly(this::scanKeys, () -> "reading the keys of the partition check");
+        boolean hasMoreKeys =
+                isScanning() && scope.callReadOnly(this::scanKeys, () -> "reading the keys of the partition check");
+        // Other tasks wait for this seed, even if this one has no input.
+        var unused = partitionCount > 1 && pollSeed();
+        return hasMoreKeys;
+    }
+
+    private boolean pollSeed() {
+        return !isScanning() && candidates.pollSeed(evidence.getCandidates());
     }
 
     private boolean isScanning() {
@@ -105,7 +119,12 @@ final class StatePartitionCheck implements PartitionCheck {
 
     /** Returns whether a misrouted record would be detected. */
     boolean isEnforced() {
-        return partitionCount > 1 && configured != Partitioner.ANY && getPartitioner() != null;
+        return partitionCount > 1 && (hasPartitioner() || gate.isEnforced());
+    }
+
+    /** Returns whether a hash is named, or learned from this task's keys alone. */
+    private boolean hasPartitioner() {
+        return configured != Partitioner.ANY && getPartitioner() != null;
     }
 
     @Override
@@ -124,21 +143,30 @@ final class StatePartitionCheck implements PartitionCheck {
             return OptionalInt.empty();
         }
         CoveringRequest<Boolean> confirmation = scope.getPartitionCountConfirmation();
-        if ((!isEnforced() && confirmation.hasAnswer()) || hasState.test(key)) {
+        if ((!hasPartitioner() && confirmation.hasAnswer()) || hasState.test(key)) {
             return OptionalInt.empty();
         }
         // Added partitions may have moved the key here from the task that has its state.
         scope.getTransaction().callInterruptibly(confirmation::requireAnswer);
-        if (isEnforced() && configured == Partitioner.LEARNED) {
-            throw scope.getTransaction()
-                    .interruptCall(new TransientException(
-                            "the record is misrouted: all keys of this task agree with partitioner "
-                                    + partitioner + ", which puts its key in partition " + expected
-                                    + ". Fix its producer, and restart the workers with --partitioner "
-                                    + partitioner
-                                    + " to reject such records, or with --partitioner any to accept them"));
+        if (!hasPartitioner()) {
+            return OptionalInt.empty();
         }
-        return isEnforced() ? OptionalInt.of(expected) : OptionalInt.empty();
+        if (configured != Partitioner.LEARNED) {
+            gate.checkNamedPartitioner();
+            return OptionalInt.of(expected);
+        }
+        if (gate.isEnforced()) {
+            gate.checkKey(key);
+            return OptionalInt.empty();
+        }
+        throw scope.getTransaction()
+                .interruptCall(
+                        new TransientException(
+                                "the record is misrouted: all keys of this task agree with partitioner "
+                                        + partitioner + ", which puts its key in partition " + expected
+                                        + ". Fix its producer, and restart the workers with --partitioner "
+                                        + partitioner
+                                        + " to reject such records, if all tasks agree with it, or with --partitioner any to accept them"));
     }
 
     @Override
@@ -147,6 +175,7 @@ final class StatePartitionCheck implements PartitionCheck {
         if (partitionCount == 1) {
             return;
         }
+        gate.admitKey(key);
         if (!evidence.tryAddKey(key)) {
             requireRevocations(evidence.listContradicted(key));
             evidence.addKey(key);

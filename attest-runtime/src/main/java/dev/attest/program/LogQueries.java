@@ -24,6 +24,10 @@ public interface LogQueries {
     /** Once this succeeds, no query skips the task {@code partition} because it has reported {@code hash}. */
     Request<Boolean> revokePartitioner(int partition, Partitioner hash);
 
+    default PartitionerCandidates getPartitionerCandidates() {
+        return PartitionerCandidates.UNCHECKED;
+    }
+
     /** Returns the partition count that {@code topic} had when the application first used it. */
     int getPinnedPartitionCount(String topic);
 }

@@ -49,7 +49,8 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         CHANGELOG_UNREACHABLE(12, true),
         SUSPENDED(13, true),
         BACKLOG(14, false),
-        HANDOVER(20, false);
+        HANDOVER(20, false),
+        PARTITIONER_PENDING(21, false);
 
         private final int code;
         private final boolean canBeLocal;

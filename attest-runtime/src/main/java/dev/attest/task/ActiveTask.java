@@ -110,7 +110,11 @@ final class ActiveTask implements Participant {
                         context.monitor().getDescription(),
                         context.clock(),
                         host::wake,
-                        context.queries().bind(host, /* isDryRun= */ false)));
+                        context.queries()
+                                .bind(
+                                        host,
+                                        /* isDryRun= */ false,
+                                        new CandidateSetClient(changelog.partition(), agreement, context, host))));
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
     }

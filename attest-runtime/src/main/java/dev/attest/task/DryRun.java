@@ -4,6 +4,7 @@ import dev.attest.commit.Participant;
 import dev.attest.log.PackedRecords;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.InputProgress;
@@ -52,7 +53,7 @@ final class DryRun {
                 context.monitor().getDescription(),
                 context.clock(),
                 host::wake,
-                context.queries().bind(host, /* isDryRun= */ true)));
+                context.queries().bind(host, /* isDryRun= */ true, PartitionerCandidates.UNCHECKED)));
     }
 
     /** Processes input for one step, and returns whether the run is complete. It needs a record. */

@@ -9,6 +9,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import dev.attest.program.LogQueries;
+import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.SharedCall;
@@ -38,7 +39,7 @@ public final class SharedQueries {
     }
 
     /** A dry run appends no barrier and no revocation. */
-    LogQueries bind(TaskHost host, boolean isDryRun) {
+    LogQueries bind(TaskHost host, boolean isDryRun, PartitionerCandidates candidates) {
         return new LogQueries() {
             private <T> Request<T> startRequest(String description, Supplier<CompletableFuture<T>> call) {
                 // A record that is fetched just before a commit would miss that commit while it waits for the answer.
@@ -82,6 +83,11 @@ public final class SharedQueries {
                                 ? CompletableFuture.completedFuture(true)
                                 : control.append(new ControlRecord.PartitionerRevocation(partition, hash))
                                         .thenApply(offset -> true));
+            }
+
+            @Override
+            public PartitionerCandidates getPartitionerCandidates() {
+                return candidates;
             }
 
             @Override

@@ -92,7 +92,9 @@ public final class Simulation {
                 ? Scenario.draw(scheduler, minTaskCount)
                 : Scenario.draw(scheduler, damage, minTaskCount);
         recorder = new Recorder(scheduler, coverage, trace);
-        Workload workload = scheduler.drawChance(0.6) ? new PaymentsWorkload(scheduler) : new OrdersWorkload(scheduler);
+        Workload workload = scheduler.drawChance(0.6)
+                ? new PaymentsWorkload(scheduler, scenario.taskCount())
+                : new OrdersWorkload(scheduler);
         environment = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder);
         history = new History(workload, scenario.taskCount());
         producer = new InputProducer(environment);

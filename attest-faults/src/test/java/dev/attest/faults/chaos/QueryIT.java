@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -61,11 +62,12 @@ class QueryIT {
 
     @Test
     void everyWorkerFindsAMerchantWhereverItsProducerPutIt() {
-        try (PaymentsJob job = startJob("routing")) {
-            int foreignPartition = (selectPartition("pinned") + 1) % PARTITION_COUNT;
-            sendPayment(job, "pinned", foreignPartition);
-            sendPayment(job, "split", selectPartition("split"));
-            sendPayment(job, "split", (selectPartition("split") + 1) % PARTITION_COUNT);
+        int foreignPartition = (selectPartition("pinned") + 1) % PARTITION_COUNT;
+        try (PaymentsJob job = startJob("routing", foreignPartition, unchecked -> {
+            sendPayment(unchecked, "pinned", foreignPartition);
+            sendPayment(unchecked, "split", selectPartition("split"));
+            sendPayment(unchecked, "split", (selectPartition("split") + 1) % PARTITION_COUNT);
+        })) {
             sendPayment(job, "a b&c", selectPartition("a b&c"));
             for (int index = 0; index < MERCHANT_COUNT; index++) {
                 sendPayment(job, "shop-" + index, selectPartition("shop-" + index));
@@ -101,7 +103,11 @@ class QueryIT {
 
     @Test
     void importThatContradictsALearnedPartitionerIsFoundByEveryWorker() throws IOException {
-        try (PaymentsJob job = startJob("imported")) {
+        int foreignPartition = 0;
+        while (foreignPartition == selectPartition("pinned") || foreignPartition == selectPartition("shop-0")) {
+            foreignPartition++;
+        }
+        try (PaymentsJob job = startJob("imported", foreignPartition + 1, unchecked -> {})) {
             for (int index = 0; index < MERCHANT_COUNT; index++) {
                 sendPayment(job, "shop-" + index, selectPartition("shop-" + index));
             }
@@ -111,10 +117,6 @@ class QueryIT {
                 assertThat(waitForAnswer(worker, "merchant=pinned")).startsWith("404");
             }
 
-            int foreignPartition = 0;
-            while (foreignPartition == selectPartition("pinned") || foreignPartition == selectPartition("shop-0")) {
-                foreignPartition++;
-            }
             Path totals = Files.write(
                     directory.resolve("totals.csv"),
                     List.of(
@@ -139,7 +141,7 @@ class QueryIT {
 
     @Test
     void replacedOwnerNeverAnswersFromItsOldState() {
-        try (PaymentsJob job = startJob("replaced")) {
+        try (PaymentsJob job = startJob("replaced", 0, unchecked -> {})) {
             commitPayment(job);
             int owner = findOwner(job);
             assertThat(waitForAnswer(owner, "merchant=shop")).contains(formatTotal(1));
@@ -148,7 +150,7 @@ class QueryIT {
             try (ProxyRule unused = brokers.proxy()
                     .addRule(
                             ProxyRule.Action.HOLD_REQUEST,
-                            request -> request.isFrom(PaymentsJob.getWorkerName(owner)))) {
+                            request -> request.isFrom(PaymentsJob.getWorkerName(owner + 1)))) {
                 commitPayment(job);
                 assertThat(sendRequest(owner, "merchant=shop&partition=0")).startsWith("503");
                 assertThat(waitForAnswer((owner + 1) % urls.size(), "merchant=shop"))
@@ -164,9 +166,19 @@ class QueryIT {
         }
     }
 
-    private PaymentsJob startJob(String applicationId) {
+    /** Starts workers with the default partitioner on a state whose merchants in {@code customPartition} fit no hash. */
+    private PaymentsJob startJob(String applicationId, int customPartition, Consumer<PaymentsJob> sendUnchecked) {
         PaymentsJob job = new PaymentsJob(
                 brokers.cluster(), directory, applicationId, PARTITION_COUNT, Duration.ofDays(7), Workload.DEFAULT);
+        job.setCheckedPartitioner("any");
+        ChildProcess uncheckedWorker = job.startWorker("--partitioner=any");
+        for (int index = 0; index < 20; index++) {
+            sendPayment(job, "custom-" + index, customPartition);
+        }
+        sendUnchecked.accept(job);
+        producer.flush();
+        job.checkResults();
+        uncheckedWorker.kill();
         while (workers.size() < 3) {
             int port = FreePorts.choosePort();
             urls.add("http://127.0.0.1:" + port);
@@ -177,9 +189,14 @@ class QueryIT {
         return job;
     }
 
+    /** Returns the index in {@link #workers}, which lacks the job's first worker. */
     private static int findOwner(PaymentsJob job) {
-        return Integer.parseInt(
-                job.waitForRunningTasks(status -> true).tasks().get(0).worker().replace("worker-", ""));
+        return Integer.parseInt(job.waitForRunningTasks(status -> true)
+                        .tasks()
+                        .get(0)
+                        .worker()
+                        .replace("worker-", ""))
+                - 1;
     }
 
     private static int selectPartition(String merchant) {

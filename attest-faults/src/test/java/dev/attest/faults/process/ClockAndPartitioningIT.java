@@ -143,6 +143,7 @@ class ClockAndPartitioningIT {
                 ? (merchant, count) -> Math.floorMod(Arrays.hashCode(merchant), count)
                 : Partitioner.MURMUR2::selectPartition;
         try (PaymentsJob job = createJob("grown-" + partitioner, 4)) {
+            job.setCheckedPartitioner(partitioner);
             job.startWorker(
                     partitioner.equals("learned") ? new String[0] : new String[] {"--partitioner=" + partitioner});
             sendPayments(job, "a", merchant -> producerPartitioner.applyAsInt(merchant, 4), Duration.ZERO);

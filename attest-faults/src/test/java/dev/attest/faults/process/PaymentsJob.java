@@ -42,6 +42,7 @@ public final class PaymentsJob implements AutoCloseable {
     private final Workload workload;
     private final StatusSource statusSource;
     private Checker checker;
+    private String checkedPartitioner = "learned";
     private volatile BiPredicate<String, String> isImported = (merchantId, paymentId) -> false;
     private final Map<String, String> settings = new TreeMap<>();
     private final List<ChildProcess> workers = new ArrayList<>();
@@ -73,6 +74,7 @@ public final class PaymentsJob implements AutoCloseable {
     private Checker startChecker() {
         return Checker.start(new CheckSettings(cluster.getBootstrapServers(), getInputTopic(), getOutputTopic())
                 .setWindow(window)
+                .setPartitioner(checkedPartitioner)
                 .setPreloadedIds((merchantId, paymentId) -> isImported.test(merchantId, paymentId)));
     }
 
@@ -80,6 +82,12 @@ public final class PaymentsJob implements AutoCloseable {
     public void restartChecker() {
         checker.close();
         checker = startChecker();
+    }
+
+    /** Restarts the checker with the rules of {@code --partitioner partitioner}. */
+    public void setCheckedPartitioner(String partitioner) {
+        checkedPartitioner = partitioner;
+        restartChecker();
     }
 
     /** Names the (merchant ID, payment ID) pairs whose payments must be duplicates. */

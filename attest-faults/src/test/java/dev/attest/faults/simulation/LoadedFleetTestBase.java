@@ -67,7 +67,11 @@ abstract class LoadedFleetTestBase {
                 List.of(),
                 null);
         environment = new Environment(
-                scheduler, scenario, new SimulatedCluster(scheduler), new PaymentsWorkload(scheduler), recorder);
+                scheduler,
+                scenario,
+                new SimulatedCluster(scheduler),
+                new PaymentsWorkload(scheduler, taskCount),
+                recorder);
         environment.cluster().createTopics(environment.getTopics(), taskCount, 1 << 20);
         recorder.addInvariant(event -> {
             if (event instanceof Event.Wiping wiping) {

@@ -97,12 +97,19 @@ class TransferTest extends LoadedFleetTestBase {
     void workerGetsNoTaskWhileItReceivesFiles() {
         startSource();
         startTarget(getSourceBytes() / 20);
-        runFor(15_000);
-        assertThat(listTargetCopies())
-                .anyMatch(copy -> copy.transfer() != null)
-                .anyMatch(CopyReport::isCaughtUpStandby)
-                .allMatch(CopyReport::isRestoringOrWarmingUp)
-                .noneMatch(copy -> copy.phase() == PhaseName.RUNNING);
+        // The duration of the transfers depends on how much of the source's disk its checkpoints hold.
+        long deferredMs = 0;
+        for (long elapsedMs = 0; elapsedMs < 15_000; elapsedMs += 100) {
+            runFor(100);
+            List<CopyReport> copies = receivedBytes == 0 ? List.of() : listTargetCopies();
+            if (copies.stream().anyMatch(copy -> copy.transfer() != null)) {
+                assertThat(copies)
+                        .allMatch(CopyReport::isRestoringOrWarmingUp)
+                        .noneMatch(copy -> copy.phase() == PhaseName.RUNNING);
+                deferredMs += copies.stream().anyMatch(CopyReport::isCaughtUpStandby) ? 100 : 0;
+            }
+        }
+        assertThat(deferredMs).isGreaterThan(5_000);
 
         runFor(30_000);
         assertThat(listTargetCopies()).anyMatch(copy -> copy.phase() == PhaseName.RUNNING);

@@ -177,13 +177,16 @@ public final class Checker implements AutoCloseable {
             throw new IllegalArgumentException("the check needs equal partition counts, but " + settings.inputTopic
                     + " has " + inputCount + " and " + settings.outputTopic + " has " + outputCount);
         }
+        var merchants = new AcceptedMerchants(settings.partitioner, inputCount);
         IntStream.range(0, inputCount).filter(settings.partitionFilter).forEach(index -> {
             PaymentModel model = new PaymentModel(
                     settings.window,
                     new PartitioningModel(settings.partitioner, index, inputCount),
                     settings.isPreloaded,
                     settings.openingTotals);
-            partitions.put(index, new PartitionChecker(index, model, settings.firstOffsets.getOrDefault(index, 0L)));
+            partitions.put(
+                    index,
+                    new PartitionChecker(index, model, merchants, settings.firstOffsets.getOrDefault(index, 0L)));
         });
         if (partitions.isEmpty()) {
             throw new IllegalArgumentException("none of the " + inputCount + " partitions is selected");

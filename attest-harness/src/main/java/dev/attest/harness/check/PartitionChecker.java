@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class PartitionChecker {
 
     private final int partition;
     private final PaymentModel model;
+    private final AcceptedMerchants merchants;
     private final long firstOffset;
     private final Deque<Entry> expected = new ArrayDeque<>();
     private final Deque<Entry> actual = new ArrayDeque<>();
@@ -46,7 +48,8 @@ public final class PartitionChecker {
     private @Nullable WaitRecorder waits;
 
     /** Inputs below {@code firstOffset} only update {@code model}, and their results are ignored. */
-    public PartitionChecker(int partition, PaymentModel model, long firstOffset) {
+    PartitionChecker(int partition, PaymentModel model, AcceptedMerchants merchants, long firstOffset) {
+        this.merchants = merchants;
         this.partition = partition;
         this.model = model;
         this.firstOffset = firstOffset;
@@ -188,6 +191,12 @@ public final class PartitionChecker {
                 || !Arrays.equals(required.key(), found.key())
                 || (required.timestampMs() >= 0 && required.timestampMs() != found.timestampMs())) {
             addViolation(Kind.WRONG, found.result().offset(), "expected " + required + ", found " + found);
+            return;
+        }
+        if (found.result().status().equals(Result.ACCEPTED)
+                && found.result().paymentCount() == 1
+                && !merchants.tryAddMerchant(Objects.requireNonNull(found.key()), partition)) {
+            addViolation(Kind.WRONG, found.result().offset(), "expected " + PaymentModel.HALT + ", found " + found);
             return;
         }
         switch (found.result().status()) {

@@ -31,7 +31,34 @@ class PartitionCheckerTest {
             0,
             new PaymentModel(
                     Duration.ofDays(7), new PartitioningModel("any", 0, 1), (merchant, id) -> false, merchant -> null),
+            new AcceptedMerchants("any", 1),
             0);
+
+    @ParameterizedTest
+    @CsvSource({"learned,1", "any,4"})
+    void detectsAMerchantThatIsAcceptedInSeveralPartitions(String partitioner, long expectedAcceptedCount) {
+        var merchants = new AcceptedMerchants(partitioner, 4);
+        long acceptedCount = 0;
+        for (int partition = 0; partition < 4; partition++) {
+            var model = new PaymentModel(
+                    Duration.ofDays(7),
+                    new PartitioningModel(partitioner, partition, 4),
+                    (merchant, id) -> false,
+                    merchant -> null);
+            var partitionChecker = new PartitionChecker(partition, model, merchants, 0);
+            var input = INPUTS.get(0);
+            partitionChecker.addInputs(
+                    List.of(new ConsumerRecord<>(input.topic(), partition, 0, input.key(), input.value())), 1, 0);
+            partitionChecker.addResults(
+                    List.of(createRecord(0, 5, "m", FIRST.replace("\"partition\":0", "\"partition\":" + partition))),
+                    1,
+                    0);
+            CheckReport report = partitionChecker.getReport();
+            assertThat(report.acceptedCount() + report.violationCount()).isEqualTo(1);
+            acceptedCount += report.acceptedCount();
+        }
+        assertThat(acceptedCount).isEqualTo(expectedAcceptedCount);
+    }
 
     @Test
     void acceptsCorrectResults() {

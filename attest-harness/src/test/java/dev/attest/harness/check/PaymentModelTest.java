@@ -59,7 +59,7 @@ class PaymentModelTest {
 
     @Test
     void judgesAMisroutedMerchantByThePartitionerSetting() {
-        assertThat(applyMisroutedPayment("learned", 19)).isEqualTo("accepted");
+        assertThat(applyMisroutedPayment("learned", 3)).isEqualTo(PaymentModel.HALT);
         assertThat(applyMisroutedPayment("learned", 20)).isEqualTo(PaymentModel.HALT);
         assertThat(applyMisroutedPayment("murmur2", 0)).isEqualTo("rejected");
         assertThat(applyMisroutedPayment("any", 20)).isEqualTo("accepted");

@@ -2,6 +2,7 @@ package dev.attest.faults.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.attest.api.Partitioner;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.ProducerRecords;
 import dev.attest.payments.Payments;
@@ -15,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
@@ -34,13 +36,21 @@ public final class PaymentsWorkload implements Workload {
 
     private final Scheduler scheduler;
     private final Duration window;
+    private final int taskCount;
     private final int merchantCount;
+    private final Map<String, String> merchantsByPrefix = new HashMap<>();
     private final ApplicationProgram program;
     private final Map<Integer, List<Payment>> paymentsByPartition = new HashMap<>();
     private final Set<String> generatedIds = new HashSet<>();
     private int idCount;
 
+    /** Generates the payments of a single task. */
     public PaymentsWorkload(Scheduler scheduler) {
+        this(scheduler, 1);
+    }
+
+    public PaymentsWorkload(Scheduler scheduler, int taskCount) {
+        this.taskCount = taskCount;
         this.scheduler = scheduler;
         window = Duration.ofSeconds(1 + scheduler.drawLogUniform(60));
         merchantCount = 1 + (int) scheduler.drawLogUniform(60);
@@ -104,8 +114,20 @@ public final class PaymentsWorkload implements Workload {
         return paymentsByPartition.computeIfAbsent(partition, key -> new ArrayList<>());
     }
 
+    /** Returns a merchant that this workload's hash puts in {@code partition}. */
+    private String drawMerchant(int partition) {
+        Partitioner hash = Partitioner.HASHES.get(merchantCount % Partitioner.HASHES.size());
+        return merchantsByPrefix.computeIfAbsent(
+                "shop-" + partition + "-" + scheduler.drawLogUniform(merchantCount - 1) + "-",
+                prefix -> IntStream.iterate(100, suffix -> suffix + 1)
+                        .mapToObj(suffix -> prefix + suffix)
+                        .filter(merchant -> hash.selectPartition(merchant.getBytes(UTF_8), taskCount) == partition)
+                        .findFirst()
+                        .orElseThrow());
+    }
+
     private Payment drawPayment(int partition, List<Payment> earlier) {
-        String merchant = "merchant-" + partition + "-" + scheduler.drawLogUniform(merchantCount - 1);
+        String merchant = drawMerchant(partition);
         String id;
         if (!earlier.isEmpty() && scheduler.drawChance(0.3)) {
             Payment original = earlier.get(earlier.size() - 1 - (int) scheduler.drawLogUniform(earlier.size() - 1));

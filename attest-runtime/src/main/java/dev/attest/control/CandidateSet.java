@@ -1,0 +1,72 @@
+package dev.attest.control;
+
+import dev.attest.api.Partitioner;
+import dev.attest.control.ControlRecord.CandidateUpdate;
+import dev.attest.store.FeatureLevel;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The hashes that agree with every key of the application, as of a prefix of the control topic. While one is left and
+ * every task has seeded the set, no key has state in two tasks. The hashes only shrink. Immutable.
+ */
+public final class CandidateSet {
+    static final CandidateSet INITIAL = new CandidateSet(Partitioner.HASHES, Coverage.NONE, Coverage.NONE);
+
+    /** For an operator, once {@link #getHashes} is empty. */
+    public static final String NO_CANDIDATE_ADVICE = "The state fits none of the partitioners " + Partitioner.HASHES
+            + ", so a key can get state in two partitions. Give all producers one partitioner, and run the workers with --partitioner any";
+
+    /** The tasks that have seeded the set. */
+    private record Coverage(boolean hasAllTasks, BitSet partitions) {
+        static final Coverage NONE = new Coverage(false, new BitSet());
+
+        Coverage withPartition(int partition) {
+            if (partition == CandidateUpdate.ALL_PARTITIONS) {
+                return new Coverage(true, partitions);
+            }
+            BitSet extended = (BitSet) partitions.clone();
+            extended.set(partition);
+            return new Coverage(hasAllTasks, extended);
+        }
+    }
+
+    private final List<Partitioner> hashes;
+    private final Coverage seeds;
+
+    /** After a seed of a lower level, a worker of an older release can have added keys to its task. */
+    private final Coverage level3Seeds;
+
+    private CandidateSet(List<Partitioner> hashes, Coverage seeds, Coverage level3Seeds) {
+        this.hashes = hashes;
+        this.seeds = seeds;
+        this.level3Seeds = level3Seeds;
+    }
+
+    CandidateSet withUpdate(CandidateUpdate update) {
+        List<Partitioner> remaining =
+                hashes.stream().filter(update.hashes()::contains).toList();
+        if (update.kind() == CandidateUpdate.Kind.RESTRICTION) {
+            return remaining.isEmpty() ? this : new CandidateSet(remaining, seeds, level3Seeds);
+        }
+        return new CandidateSet(
+                remaining,
+                seeds.withPartition(update.partition()),
+                update.level().isAtLeast(FeatureLevel.LEVEL_3)
+                        ? level3Seeds.withPartition(update.partition())
+                        : level3Seeds);
+    }
+
+    /** Returns the candidates. Only a seed can leave none. */
+    public List<Partitioner> getHashes() {
+        return hashes;
+    }
+
+    /** Returns the first partition from {@code fromPartition} on without a seed that counts at {@code level}, or {@link Integer#MAX_VALUE}. */
+    public int findUnseededPartition(int fromPartition, FeatureLevel level) {
+        Coverage coverage = level.isAtLeast(FeatureLevel.LEVEL_3) ? level3Seeds : seeds;
+        return coverage.hasAllTasks()
+                ? Integer.MAX_VALUE
+                : coverage.partitions().nextClearBit(fromPartition);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.attest.task;
+
+import dev.attest.api.Partitioner;
+import dev.attest.control.Agreement;
+import dev.attest.control.CandidateSet;
+import dev.attest.control.ControlRecord.CandidateUpdate;
+import dev.attest.control.ControlView;
+import dev.attest.control.Reconciler;
+import dev.attest.control.WorkerId;
+import dev.attest.program.PartitionerCandidates;
+import dev.attest.store.FeatureLevel;
+import java.util.List;
+import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and updates the {@link CandidateSet} on the control topic for one execution of one task. */
+final class CandidateSetClient implements PartitionerCandidates {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CandidateSetClient.class);
+    private static final long READ_BACK_INTERVAL_MS = 5;
+    private static final long SEED_POLL_INTERVAL_MS = 50;
+
+    private final int partition;
+    private final int taskCount;
+    private final int epoch;
+    private final ControlView control;
+    private final WorkerId worker;
+    private final TaskHost host;
+    private final Reconciler reconciler;
+    private boolean needsWarning;
+
+    CandidateSetClient(int partition, Agreement agreement, WorkerContext context, TaskHost host) {
+        this.partition = partition;
+        this.host = host;
+        taskCount = context.monitor().getChangelog().getPartitionCount();
+        epoch = agreement.getCandidateEpoch();
+        control = context.ownership().control();
+        worker = context.ownership().worker();
+        reconciler = new Reconciler(context.ownership().writer(), control, host);
+        needsWarning = partition == 0 && context.program().getPartitioner() != Partitioner.ANY;
+    }
+
+    @Override
+    public List<Partitioner> getHashes() {
+        CandidateSet candidates = control.getCandidateSet(epoch);
+        FeatureLevel level = control.getFeatureLevel();
+        // A worker of an older release writes no seed, so nobody may wait for one.
+        boolean canBeSeeded = level.isAtLeast(FeatureLevel.LEVEL_3)
+                || candidates.findUnseededPartition(0, level) >= taskCount
+                || !control.getRoster().hasWorkerBelow(FeatureLevel.LEVEL_3);
+        return canBeSeeded ? candidates.getHashes() : List.of();
+    }
+
+    @Override
+    public boolean pollSeed(List<Partitioner> stateHashes) {
+        FeatureLevel level = control.getFeatureLevel();
+        CandidateSet candidates = control.getCandidateSet(epoch);
+        if (needsWarning && candidates.getHashes().isEmpty()) {
+            needsWarning = false;
+            LOGGER.warn(CandidateSet.NO_CANDIDATE_ADVICE);
+        }
+        if (candidates.getHashes().isEmpty()
+                || (candidates.findUnseededPartition(partition, level) != partition
+                        && stateHashes.containsAll(candidates.getHashes()))) {
+            return true;
+        }
+        // Read after the level: a replaced owner's state lacks the keys that an older release has added since.
+        if (control.getTask(partition).claims().stream()
+                .anyMatch(claim -> claim.value().worker().equals(worker))) {
+            appendUpdate(CandidateUpdate.Kind.SEED, level, stateHashes);
+        }
+        return false;
+    }
+
+    @Override
+    public OptionalInt pollUnseededTask() {
+        int unseeded = control.getCandidateSet(epoch).findUnseededPartition(0, control.getFeatureLevel());
+        if (unseeded >= taskCount) {
+            return OptionalInt.empty();
+        }
+        host.scheduleStep(SEED_POLL_INTERVAL_MS);
+        return OptionalInt.of(unseeded);
+    }
+
+    @Override
+    public void requestRestriction(List<Partitioner> keyHashes) {
+        appendUpdate(CandidateUpdate.Kind.RESTRICTION, control.getFeatureLevel(), keyHashes);
+    }
+
+    /** Does nothing while an earlier append is neither read back nor failed. */
+    private void appendUpdate(CandidateUpdate.Kind kind, FeatureLevel level, List<Partitioner> hashes) {
+        if (reconciler.pollReady()) {
+            reconciler.append(new CandidateUpdate(host.createId(), epoch, kind, partition, level, List.copyOf(hashes)));
+        }
+        control.expediteReads();
+        host.scheduleStep(READ_BACK_INTERVAL_MS);
+    }
+}
