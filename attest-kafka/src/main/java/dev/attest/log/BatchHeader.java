@@ -1,7 +1,18 @@
 package dev.attest.log;
 
-/** A record batch without its records. The producer fields are -1 for a producer without an ID. */
-public record BatchHeader(long baseOffset, long lastOffset, long producerId, int producerEpoch, Kind kind) {
+/**
+ * A record batch without its records. The producer fields are -1 for a producer without an ID.
+ *
+ * @param coordinatorEpoch for a marker, the leader epoch of the transaction log at its writer; otherwise -1
+ */
+public record BatchHeader(
+        long baseOffset,
+        long lastOffset,
+        long producerId,
+        int producerEpoch,
+        Kind kind,
+        int baseSequence,
+        int coordinatorEpoch) {
     /** The first marker of the same producer ID decides a {@link #TRANSACTIONAL} batch. */
     public enum Kind {
         PLAIN,
@@ -10,6 +21,15 @@ public record BatchHeader(long baseOffset, long lastOffset, long producerId, int
         ABORT,
         /** Compaction has removed the decision, after all records of its transaction. */
         COMPACTED_MARKER
+    }
+
+    public BatchHeader(long baseOffset, long lastOffset, long producerId, int producerEpoch, Kind kind) {
+        this(baseOffset, lastOffset, producerId, producerEpoch, kind, -1, -1);
+    }
+
+    /** Requires a {@link Kind#TRANSACTIONAL} batch. */
+    public TransactionId getTransactionId() {
+        return new TransactionId(producerId, producerEpoch);
     }
 
     public boolean isMarker() {

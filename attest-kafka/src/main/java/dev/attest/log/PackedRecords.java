@@ -154,6 +154,18 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
         return groups;
     }
 
+    /** Returns the number of records in each partition that has any. */
+    public Map<TopicPartition, Integer> countByPartition() {
+        Map<TopicPartition, List<RecordSpan>> groups = groupByPartition();
+        Map<TopicPartition, Integer> counts = new LinkedHashMap<>();
+        groups.forEach((partition, spans) -> counts.put(
+                partition,
+                groups.size() == 1
+                        ? recordCount
+                        : spans.stream().mapToInt(RecordSpan::countRecords).sum()));
+        return counts;
+    }
+
     @Override
     public int size() {
         return recordCount;

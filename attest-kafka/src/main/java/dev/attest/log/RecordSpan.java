@@ -84,6 +84,14 @@ public final class RecordSpan {
         return partition;
     }
 
+    int countRecords() {
+        int count = 0;
+        for (int index = start; index < end; index += CONTENT_OFFSET + chunk.getInt(index + LENGTH_OFFSET)) {
+            count++;
+        }
+        return count;
+    }
+
     int getEnd() {
         return end;
     }

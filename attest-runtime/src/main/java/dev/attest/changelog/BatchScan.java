@@ -34,12 +34,19 @@ final class BatchScan {
 
     /** Starts a fetch unless one is in flight, and returns its batches once it has ended. */
     List<BatchHeader> pollBatches() {
+        BatchPage page = pollPage();
+        return page == null ? List.of() : page.batches();
+    }
+
+    /** Like {@link #pollBatches}, but returns null unless the position has advanced. An empty page skips deleted offsets. */
+    @Nullable
+    BatchPage pollPage() {
         if (request == null && scheduling.hasReached(nextFetchMs)) {
             request = new Request<>(
                     "read the batches of " + partition, scheduling, () -> log.readBatches(partition, position));
         }
         if (request == null || !request.poll()) {
-            return List.of();
+            return null;
         }
         BatchPage page = request.getResult();
         request = null;
@@ -47,6 +54,10 @@ final class BatchScan {
         position = page.nextOffset();
         nextFetchMs = scheduling.getNowMs() + delayMs;
         scheduling.scheduleStep(delayMs);
-        return page.batches();
+        return delayMs == 0 ? page : null;
+    }
+
+    String describePosition() {
+        return "offset " + position + " of " + partition;
     }
 }

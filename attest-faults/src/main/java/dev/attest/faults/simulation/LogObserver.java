@@ -20,13 +20,16 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the brokers commit into events and history. */
 final class LogObserver implements SimulatedCluster.Listener {
     private final Environment environment;
     private final History history;
+    private final TornShares tornShares;
     private final Map<Integer, CommitRecordDecoder> decoders = new HashMap<>();
     private FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
     private boolean hasTransaction;
@@ -34,18 +37,31 @@ final class LogObserver implements SimulatedCluster.Listener {
     LogObserver(Environment environment, History history) {
         this.environment = environment;
         this.history = history;
+        tornShares = new TornShares(environment);
     }
 
     @Override
     public void onCommit(@Nullable UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {
+        onDecision(sessionId, records, partition -> true);
+    }
+
+    boolean hasTornTransaction() {
+        return !tornShares.isEmpty();
+    }
+
+    @Override
+    public void onDecision(
+            @Nullable UUID sessionId,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            Predicate<TopicPartition> isCommitted) {
         Topics topics = environment.getTopics();
         try {
             if (sessionId != null) {
-                recordTransaction(sessionId, records);
+                recordTransaction(sessionId, tornShares.addTransaction(records, isCommitted));
                 hasTransaction = true;
             }
             for (ConsumerRecord<byte[], byte[]> record : records) {
-                if (topics.inputs().contains(record.topic())) {
+                if (topics.inputs().contains(record.topic()) && isCommitted.test(TornShares.getPartition(record))) {
                     history.addInput(record);
                 } else if (record.topic().equals(topics.getControl().topic())) {
                     recordControl(record);

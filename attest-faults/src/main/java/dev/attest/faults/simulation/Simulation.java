@@ -69,6 +69,7 @@ public final class Simulation {
     private final Recorder recorder;
     private final Environment environment;
     private final History history;
+    private final LogObserver logObserver;
     private final InputProducer producer;
     private final Fleet fleet;
     private final FaultSchedule faults;
@@ -97,6 +98,7 @@ public final class Simulation {
                 : new OrdersWorkload(scheduler);
         environment = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder);
         history = new History(workload, scenario.taskCount());
+        logObserver = new LogObserver(environment, history);
         producer = new InputProducer(environment);
         fleet = Fleet.start(environment);
         faults = new FaultSchedule(environment, fleet);
@@ -133,7 +135,7 @@ public final class Simulation {
         cluster.createTopic(topics.getChangelog(), scenario.taskCount(), scenario.maxRecordBytes());
         cluster.setMaxMarkerDelayMs(scenario.maxMarkerDelayMs());
         cluster.setTransactionTimeoutMs(scenario.transactionTimeoutMs());
-        cluster.setListener(new LogObserver(environment, history));
+        cluster.setListener(logObserver);
     }
 
     private void addInvariants() {
@@ -217,7 +219,8 @@ public final class Simulation {
         producer.stop();
         producer.appendToAll();
         long deadlineMs = scheduler.getMonotonicMs() + BACKLOG_TIMEOUT_MS;
-        while (history.getUnprocessedCount() > 0 || producer.hasOpenTransaction()) {
+        while (history.getUnprocessedCount() > 0 || producer.hasOpenTransaction() || logObserver.hasTornTransaction()) {
+            await("TornTransactionIsRepaired", RECOVERY_TIMEOUT_MS, () -> !logObserver.hasTornTransaction());
             long remainingCount = history.getUnprocessedCount();
             await(
                     "EveryInputGetsItsResult",

@@ -124,6 +124,8 @@ abstract class LogContract {
         TransactionWriter writer = openWriter(UUID.randomUUID());
         fixture.waitFor(fixture.commit(writer, "1"));
         fixture.waitFor(fixture.commit(writer, "2"));
+        // Otherwise it can commit a transaction that it has begun early, which adds a marker.
+        writer.close();
         assertThat(writer.getLastEndOffset(output)).isEqualTo(3);
         assertThat(writer.getLastEndOffset(fixture.getOutput(1))).isEqualTo(-1);
         fixture.readThroughBarrier(log, output);
@@ -146,7 +148,10 @@ abstract class LogContract {
         assertThat(data)
                 .extracting(batch -> fixture.waitFor(log.isSessionProducer(batch.producerId())))
                 .containsExactly(true, true, false);
-        assertThat(fixture.waitFor(log.readBatches(output, 100))).isEqualTo(new BatchPage(List.of(), 100, 8));
+        BatchPage pastEnd = fixture.waitFor(log.readBatches(output, 100));
+        assertThat(pastEnd.batches()).isEmpty();
+        assertThat(pastEnd.nextOffset()).isEqualTo(100);
+        assertThat(pastEnd.highWatermark()).isEqualTo(all.get(all.size() - 1).lastOffset() + 1);
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +34,18 @@ public final class SimulatedCluster {
     public interface Listener {
         /** {@code sessionId} is null unless the records are a transaction of a {@link TransactionWriter}. */
         void onCommit(@Nullable UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records);
+
+        /** Observes a transaction that has committed in some of its partitions, which are all unless it is torn. */
+        default void onDecision(
+                @Nullable UUID sessionId,
+                List<ConsumerRecord<byte[], byte[]>> records,
+                Predicate<TopicPartition> isCommitted) {
+            onCommit(
+                    sessionId,
+                    records.stream()
+                            .filter(record -> isCommitted.test(new TopicPartition(record.topic(), record.partition())))
+                            .toList());
+        }
     }
 
     private record Topic(UUID id, List<SimulatedPartition> partitions, int maxRecordBytes) {}

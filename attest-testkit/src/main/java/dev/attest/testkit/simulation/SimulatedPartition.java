@@ -11,11 +11,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -43,6 +45,10 @@ public final class SimulatedPartition {
     private final List<Entry> entries = new ArrayList<>();
     private final Map<SimulatedTransaction, Long> firstUnstableOffsets = new LinkedHashMap<>();
     private final NavigableMap<Integer, Long> epochStartOffsets = new TreeMap<>();
+
+    /** These transactions stay decided, so their remaining batches are described as not transactional. */
+    private final Set<@Nullable SimulatedTransaction> lostMarkers = new HashSet<>();
+
     private List<Runnable> waiters = new ArrayList<>();
     private long startOffset;
     private long endOffset;
@@ -102,7 +108,9 @@ public final class SimulatedPartition {
     /** Loses confirmed entries from {@code offset} on, as an unclean leader election does. */
     public void loseTail(long offset) {
         endOffset = Math.max(startOffset, Math.min(endOffset, offset));
-        entries.subList(findIndex(endOffset), entries.size()).clear();
+        List<Entry> tail = entries.subList(findIndex(endOffset), entries.size());
+        tail.stream().filter(entry -> entry.record() == null).forEach(entry -> lostMarkers.add(entry.transaction()));
+        tail.clear();
         firstUnstableOffsets.values().removeIf(first -> first >= endOffset);
         epochStartOffsets.replaceAll((epoch, start) -> Math.min(start, endOffset));
         electLeader();
@@ -188,14 +196,21 @@ public final class SimulatedPartition {
     BatchPage readBatches(long offset) {
         List<BatchHeader> batches = entries.subList(findIndex(offset), entries.size()).stream()
                 .limit(MAX_PAGE_BATCH_COUNT)
-                .map(entry -> entry.transaction() == null
+                .map(entry -> entry.transaction() == null || lostMarkers.contains(entry.transaction())
                         ? new BatchHeader(entry.offset(), entry.offset(), -1, -1, BatchHeader.Kind.PLAIN)
-                        : entry.transaction().createBatchHeader(entry.offset(), entry.record() == null))
+                        : entry.transaction().createBatchHeader(name, entry.offset(), entry.record() == null))
                 .toList();
         long nextOffset = batches.isEmpty()
                 ? Math.max(offset, endOffset)
                 : batches.get(batches.size() - 1).lastOffset() + 1;
-        return new BatchPage(batches, nextOffset, endOffset);
+        Map<Long, ConsumerRecord<byte[], byte[]>> records = new HashMap<>();
+        entries.subList(findIndex(offset), findIndex(nextOffset))
+                .forEach(entry -> records.put(entry.offset(), entry.record()));
+        return new BatchPage(
+                batches,
+                nextOffset,
+                endOffset,
+                batch -> List.of(Objects.requireNonNull(records.get(batch.baseOffset()))));
     }
 
     /** Runs {@code waiter} once, after the next change. */
@@ -211,8 +226,8 @@ public final class SimulatedPartition {
         }
     }
 
-    private static boolean isVisible(Entry entry) {
-        return entry.transaction() == null || entry.transaction().isCommitted();
+    private boolean isVisible(Entry entry) {
+        return entry.transaction() == null || entry.transaction().isCommitted(name);
     }
 
     private void addEntry(@Nullable ConsumerRecord<byte[], byte[]> record, @Nullable SimulatedTransaction transaction) {

@@ -2,29 +2,32 @@ package dev.attest.testkit.simulation;
 
 import dev.attest.log.BatchHeader;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One transaction on the brokers. Its decision is atomic; its markers reach each partition separately and later. */
+/** One transaction on the brokers. Its markers reach each partition separately and later. */
 public final class SimulatedTransaction {
-    private enum Status {
-        OPEN,
-        COMMITTED,
-        ABORTED
-    }
-
     private final SimulatedCluster cluster;
     private final @Nullable UUID sessionId;
     private final long producerId;
     private final int producerEpoch;
     private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
     private final Set<SimulatedPartition> unmarkedPartitions = new LinkedHashSet<>();
-    private Status status = Status.OPEN;
+    private final Set<TopicPartition> committedPartitions = new HashSet<>();
+    private final Map<TopicPartition, List<Long>> offsets = new HashMap<>();
+    private boolean isOpen = true;
+    private int coordinatorEpoch;
 
     SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId, long producerId, int producerEpoch) {
         this.cluster = cluster;
@@ -34,15 +37,24 @@ public final class SimulatedTransaction {
     }
 
     /** Describes this transaction's record or marker at {@code offset}. A marker has the next epoch, as on Kafka. */
-    BatchHeader createBatchHeader(long offset, boolean isMarker) {
+    BatchHeader createBatchHeader(TopicPartition partition, long offset, boolean isMarker) {
         return isMarker
                 ? new BatchHeader(
                         offset,
                         offset,
                         producerId,
                         producerEpoch + 1,
-                        isCommitted() ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT)
-                : new BatchHeader(offset, offset, producerId, producerEpoch, BatchHeader.Kind.TRANSACTIONAL);
+                        isCommitted(partition) ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT,
+                        -1,
+                        coordinatorEpoch)
+                : new BatchHeader(
+                        offset,
+                        offset,
+                        producerId,
+                        producerEpoch,
+                        BatchHeader.Kind.TRANSACTIONAL,
+                        Collections.binarySearch(offsets.getOrDefault(partition, List.of()), offset),
+                        -1);
     }
 
     /** Appends {@code record} to the open transaction and returns its offset. */
@@ -52,30 +64,32 @@ public final class SimulatedTransaction {
 
     /** Commits the transaction unless it is already decided. */
     public void commit() {
-        decide(Status.COMMITTED);
+        decide(partition -> false);
     }
 
     /** Aborts the transaction unless it is already decided. */
     public void abort() {
-        decide(Status.ABORTED);
+        decide(partition -> true);
     }
 
     long append(SimulatedPartition partition, ProducerRecord<byte[], byte[]> record) {
         if (!isOpen()) {
-            throw new IllegalStateException("the transaction is " + status);
+            throw new IllegalStateException("the transaction is decided");
         }
         unmarkedPartitions.add(partition);
         ConsumerRecord<byte[], byte[]> appended = partition.append(record, this);
         records.add(appended);
+        offsets.computeIfAbsent(partition.getName(), absent -> new ArrayList<>())
+                .add(appended.offset());
         return appended.offset();
     }
 
     boolean isOpen() {
-        return status == Status.OPEN;
+        return isOpen;
     }
 
-    boolean isCommitted() {
-        return status == Status.COMMITTED;
+    boolean isCommitted(TopicPartition partition) {
+        return committedPartitions.contains(partition);
     }
 
     /** Returns whether the transaction is decided and has all its markers. */
@@ -83,13 +97,19 @@ public final class SimulatedTransaction {
         return !isOpen() && unmarkedPartitions.isEmpty();
     }
 
-    private void decide(Status decision) {
+    /** Aborts the records of the selected partitions and commits the others, unless the transaction is decided. */
+    void decide(Predicate<TopicPartition> isAborted) {
         if (!isOpen()) {
             return;
         }
-        status = decision;
-        if (isCommitted()) {
-            cluster.getListener().onCommit(sessionId, List.copyOf(records));
+        isOpen = false;
+        coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
+        unmarkedPartitions.stream()
+                .map(SimulatedPartition::getName)
+                .filter(isAborted.negate())
+                .forEach(committedPartitions::add);
+        if (!committedPartitions.isEmpty()) {
+            cluster.getListener().onDecision(sessionId, List.copyOf(records), this::isCommitted);
         }
         records.clear();
         for (SimulatedPartition partition : unmarkedPartitions) {

@@ -1,8 +1,12 @@
 package dev.attest.testkit.simulation;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +15,16 @@ import org.jspecify.annotations.Nullable;
  * writes, and the markers of such an abort, wait for the follower.
  */
 public final class SimulatedTransactionLog {
+    /**
+     * Two coordinators that decide one transaction in opposite ways.
+     *
+     * @param isCommitDurable whether the later decision, which clients see, is the commit
+     * @param isAborted selects the partitions whose first marker aborts
+     */
+    public record Conflict(boolean isCommitDurable, Predicate<TopicPartition> isAborted) {}
+
+    private final Queue<Conflict> conflicts = new ArrayDeque<>();
+
     /** The number of coordinators that have loaded each unreplicated abort. */
     private final Map<TransactionalId, Integer> loadCounts = new LinkedHashMap<>();
 
@@ -43,6 +57,23 @@ public final class SimulatedTransactionLog {
             loadCounts.keySet().forEach(TransactionalId::applyAbort);
         }
         loadCounts.clear();
+    }
+
+    /** Applies {@code conflict} to one transaction, at the next commit request that no earlier conflict takes. */
+    public void tearTransaction(Conflict conflict) {
+        conflicts.add(conflict);
+    }
+
+    /** Drops the conflicts that no transaction has met. */
+    public void cancelTears() {
+        conflicts.clear();
+    }
+
+    /** Returns the conflict for a commit request, after its two elections, or null. */
+    @Nullable
+    Conflict takeConflict() {
+        electionCount += conflicts.isEmpty() ? 0 : 2;
+        return conflicts.poll();
     }
 
     boolean isFollowerPaused() {

@@ -123,6 +123,15 @@ final class TransactionalId {
             return false;
         }
         if (decision == TransactionState.ONGOING) {
+            SimulatedTransactionLog.Conflict conflict =
+                    cluster.getTransactionLog().takeConflict();
+            if (conflict != null) {
+                Objects.requireNonNull(current).decide(conflict.isAborted());
+                if (!conflict.isCommitDurable()) {
+                    applyAbort();
+                    requireCurrent(epoch, number);
+                }
+            }
             decision = TransactionState.PREPARE_COMMIT;
             commitCount++;
             Objects.requireNonNull(current).commit();

@@ -2,7 +2,10 @@ package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
+import dev.attest.log.kafka.fetch.BatchDecoder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,8 +18,10 @@ import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -79,20 +84,42 @@ public enum BatchLookup implements RequestType<BatchLookup.Query, BatchPage> {
         var results = fetch.responseData(Map.of(), FETCH_VERSION);
         return query -> {
             fetch.error().maybeThrow();
-            var result = Objects.requireNonNull(results.get(query.partition()));
+            var result = results.get(query.partition());
+            if (result == null) {
+                throw new ThrottlingQuotaExceededException("a quota has emptied the fetch of " + query.partition());
+            }
             Errors.forCode(result.errorCode()).maybeThrow();
             long nextOffset = query.offset();
             List<BatchHeader> batches = new ArrayList<>();
+            Map<Long, byte[]> bytesByOffset = new HashMap<>();
             for (RecordBatch batch : FetchResponse.recordsOrFail(result).batches()) {
+                BatchHeader.Kind kind = getKind(batch);
                 batches.add(new BatchHeader(
                         batch.baseOffset(),
                         batch.lastOffset(),
                         batch.producerId(),
                         batch.producerEpoch(),
-                        getKind(batch)));
+                        kind,
+                        batch.baseSequence(),
+                        kind == BatchHeader.Kind.COMMIT || kind == BatchHeader.Kind.ABORT
+                                ? EndTransactionMarker.deserialize(
+                                                batch.iterator().next())
+                                        .coordinatorEpoch()
+                                : -1));
+                if (kind == BatchHeader.Kind.TRANSACTIONAL) {
+                    // The response's buffer is reused.
+                    byte[] bytes = new byte[batch.sizeInBytes()];
+                    batch.writeTo(ByteBuffer.wrap(bytes));
+                    bytesByOffset.put(batch.baseOffset(), bytes);
+                }
                 nextOffset = batch.nextOffset();
             }
-            return new BatchPage(batches, nextOffset, result.highWatermark());
+            return new BatchPage(
+                    batches,
+                    nextOffset,
+                    result.highWatermark(),
+                    batch -> BatchDecoder.decodeRecords(
+                            query.partition(), Objects.requireNonNull(bytesByOffset.get(batch.baseOffset()))));
         };
     }
 

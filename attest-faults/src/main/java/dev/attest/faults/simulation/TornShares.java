@@ -1,0 +1,98 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.invariant.Invariant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Checks that a task's next transaction after a torn one repeats exactly its aborted records. To the other invariants, a torn
+ * transaction and its repairs are one transaction, which commits when the commit record does.
+ */
+final class TornShares {
+    /** {@code outputs} are all those of the first transaction, and {@code missing} the records that no repair has committed. */
+    private record Share(List<ConsumerRecord<byte[], byte[]>> outputs, Map<TopicPartition, List<String>> missing) {}
+
+    private final Environment environment;
+    private final Map<Integer, Share> tornShares = new HashMap<>();
+
+    TornShares(Environment environment) {
+        this.environment = environment;
+    }
+
+    boolean isEmpty() {
+        return tornShares.isEmpty();
+    }
+
+    /** Returns the commit records among a transaction's {@code records} that have committed, with all their outputs. */
+    List<ConsumerRecord<byte[], byte[]>> addTransaction(
+            List<ConsumerRecord<byte[], byte[]>> records, Predicate<TopicPartition> isCommitted) {
+        Map<Integer, List<ConsumerRecord<byte[], byte[]>>> recordsByTask = records.stream()
+                .filter(record -> isOutput(record) || record.key() == null)
+                .collect(Collectors.groupingBy(
+                        record -> isOutput(record)
+                                ? environment.workload().getSourcePartition(record)
+                                : record.partition(),
+                        TreeMap::new,
+                        Collectors.toList()));
+        List<ConsumerRecord<byte[], byte[]>> committed = new ArrayList<>();
+        recordsByTask.forEach((task, own) -> committed.addAll(addShare(task, own, isCommitted)));
+        return committed;
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> addShare(
+            int task, List<ConsumerRecord<byte[], byte[]>> records, Predicate<TopicPartition> isCommitted) {
+        Map<TopicPartition, List<String>> contents = records.stream()
+                .collect(Collectors.groupingBy(
+                        TornShares::getPartition,
+                        HashMap::new,
+                        Collectors.mapping(this::describeContent, Collectors.toList())));
+        if (contents.keySet().stream().noneMatch(isCommitted)) {
+            return List.of();
+        }
+        Share torn = tornShares.remove(task);
+        List<ConsumerRecord<byte[], byte[]>> outputs =
+                records.stream().filter(this::isOutput).toList();
+        if (torn != null) {
+            Invariant.require(
+                    contents.equals(torn.missing()),
+                    () -> "task " + task + " commits other records than those that were aborted in "
+                            + torn.missing().keySet());
+            environment.recorder().note("repair of a torn transaction", "task " + task);
+            outputs = torn.outputs();
+        }
+        contents.keySet().removeIf(isCommitted);
+        if (!contents.isEmpty()) {
+            tornShares.put(task, new Share(outputs, contents));
+        }
+        List<ConsumerRecord<byte[], byte[]>> parts = records.stream()
+                .filter(record -> !isOutput(record) && isCommitted.test(getPartition(record)))
+                .toList();
+        return parts.isEmpty()
+                ? parts
+                : Stream.concat(outputs.stream(), parts.stream()).toList();
+    }
+
+    private boolean isOutput(ConsumerRecord<byte[], byte[]> record) {
+        return !record.topic().equals(environment.getTopics().getChangelog());
+    }
+
+    static TopicPartition getPartition(ConsumerRecord<byte[], byte[]> record) {
+        return new TopicPartition(record.topic(), record.partition());
+    }
+
+    private String describeContent(ConsumerRecord<byte[], byte[]> record) {
+        return Arrays.hashCode(record.key()) + " " + Arrays.hashCode(record.value())
+                + (isOutput(record)
+                        ? " " + record.timestamp() + " " + record.headers().hashCode()
+                        : "");
+    }
+}
