@@ -61,8 +61,8 @@ public final class LostCommitCheck {
                 .filter(commit -> commit.generation() >= baseline.generation()
                         && commit.isMissingFrom(changelogId, last == null ? null : last.header()))
                 .max(Comparator.comparingLong(PublishedCommit::sequence))
-                .map(commit -> "the consumer group is ahead of the log: its offsets are of commit " + commit.sequence()
-                        + " (hash " + commit.hash() + "), but " + describeLogEnd())
+                .map(commit -> changelog.partition() + " has lost commit " + commit.sequence() + " (hash "
+                        + commit.hash() + "), which the consumer group names. " + describeLogEnd())
                 .orElse(null);
     }
 
@@ -103,13 +103,12 @@ public final class LostCommitCheck {
         return searches.entrySet().stream()
                 .filter(entry -> entry.getValue().getOrphanOffset() >= 0)
                 .findFirst()
-                .map(entry ->
-                        "the output is ahead of the log: " + entry.getKey() + " has a later commit's result at offset "
-                                + entry.getValue().getOrphanOffset() + ", but " + describeLogEnd())
+                .map(entry -> changelog.partition() + " has lost commits whose results are in " + entry.getKey()
+                        + ", as at offset " + entry.getValue().getOrphanOffset() + ". " + describeLogEnd())
                 .orElse(null);
     }
 
     private String describeLogEnd() {
-        return changelog.partition() + (last == null ? " has no commit" : " ends with " + ChainCheck.describe(last));
+        return last == null ? "It has no commit" : "It ends with " + ChainCheck.describe(last);
     }
 }

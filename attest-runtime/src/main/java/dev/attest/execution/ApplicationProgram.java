@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
 import dev.attest.api.Partitioner;
+import dev.attest.api.Partitioning;
 import dev.attest.log.Topics;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
@@ -95,6 +96,14 @@ public final class ApplicationProgram implements Program {
     @Override
     public Topics getTopics() {
         return topics;
+    }
+
+    @Override
+    public List<String> listPartitionPreservingOutputs() {
+        return application.outputs().stream()
+                .filter(output -> output.partitioning() == Partitioning.SAME_AS_INPUT)
+                .map(output -> output.topic().resolveName(topics.applicationId()))
+                .toList();
     }
 
     @Override

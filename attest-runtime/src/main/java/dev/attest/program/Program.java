@@ -17,9 +17,7 @@ public interface Program {
     List<StoreDefinition> getStores();
 
     /** Returns the outputs in which a task writes only to its own partition, if they have one partition per task. */
-    default List<String> listPartitionPreservingOutputs() {
-        return List.of();
-    }
+    List<String> listPartitionPreservingOutputs();
 
     /** Returns this program with {@code stores}, which differ from its own at most in their windows. */
     Program withStores(List<StoreDefinition> stores);

@@ -24,7 +24,7 @@ public final class InputTopicIds {
     }
 
     /** Throws {@link LogDamageException} if a position of {@code progress} belongs to another topic ID. */
-    static void checkIds(InputProgress progress, LogDescription description) {
+    public static void checkIds(InputProgress progress, LogDescription description) {
         progress.topicIds().forEach((input, id) -> {
             LogDescription.Topic topic = description.topics().get(input);
             InputPosition position = progress.positions().get(input);

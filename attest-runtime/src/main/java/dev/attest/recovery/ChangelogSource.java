@@ -67,6 +67,11 @@ public final class ChangelogSource implements AutoCloseable {
         return log;
     }
 
+    /** Returns the means to wait on the calling thread. */
+    BlockingScheduling getScheduling() {
+        return scheduling.get();
+    }
+
     public int getPartitionCount() {
         return topic.getPartitionCount();
     }
@@ -121,6 +126,13 @@ public final class ChangelogSource implements AutoCloseable {
             readCommits(partition, startOffset, minimumEnd, unreadable, last::set);
         }
         return last.get();
+    }
+
+    /** Returns the last readable commit, after reading at least up to {@code minimumEnd}, or null. */
+    @Nullable
+    CommitPoint findLastCommitPoint(int partition, long minimumEnd) {
+        CommittedRecord last = findLastCommit(partition, minimumEnd, UnreadableRecords.SKIP);
+        return last == null ? null : new CommitPoint(last.record().getHeader(), last.offset());
     }
 
     /** Returns the offset of a commit with a missing schema that follows the last readable commit, or -1. */

@@ -4,6 +4,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputPosition;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,14 @@ final class InputProbe {
     static OffsetRange getOffsets(DamagedLog log, TopicPartition input) {
         return log.waitForResult(
                 "the offsets of " + input, log.getSource().getLog().getOffsets(input));
+    }
+
+    /** Throws {@link PositionLostException} unless a cursor can start at {@code position}. */
+    static void checkPosition(
+            LogReader reader, TopicPartition input, InputPosition position, BlockingScheduling scheduling) {
+        try (Cursor cursor = reader.openCursor(input, position, scheduling::wake)) {
+            scheduling.waitUntil("a fetch from " + input, () -> cursor.poll() != null || cursor.getEndOffset() >= 0);
+        }
     }
 
     static InputPosition getStart(DamagedLog log, TopicPartition input) {
@@ -38,9 +47,8 @@ final class InputProbe {
      * point of divergence or the log start. Returns null if the brokers cannot tell.
      */
     static @Nullable InputPosition findFirstUnread(DamagedLog log, TopicPartition input, InputPosition position) {
-        try (LogReader reader = log.getSource().getLog().openReader(LogReader.Purpose.INPUT);
-                Cursor cursor = reader.openCursor(input, position, log.getScheduling()::wake)) {
-            log.waitUntil("a fetch from " + input, () -> cursor.poll() != null || cursor.getEndOffset() >= 0);
+        try (LogReader reader = log.getSource().getLog().openReader(LogReader.Purpose.INPUT)) {
+            checkPosition(reader, input, position, log.getSource().getScheduling());
             return position;
         } catch (PositionLostException e) {
             InputPosition start = getStart(log, input);

@@ -38,6 +38,10 @@ public final class ControlSnapshot {
         return control;
     }
 
+    LogDescription getDescription() {
+        return description;
+    }
+
     List<Identity> getIdentities() {
         return control.getIdentities();
     }

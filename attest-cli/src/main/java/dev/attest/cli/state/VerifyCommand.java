@@ -9,13 +9,15 @@ import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.CopyAudit;
+import dev.attest.recovery.LogAudit;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.task.Verdict;
 import dev.attest.task.Verdict.Kind;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,11 +51,14 @@ public final class VerifyCommand implements Callable<Integer> {
                 config.getApplicationId(),
                 BlockingScheduling::new)) {
             ControlSnapshot control = readControl(source.getLog(), Topics.createInternal(config.getApplicationId()));
-            verdicts = partitions.parallelStream()
-                    .map(partition -> addSharedHalt(
-                            CopyAudit.auditCopy(directory.createInspector(), source, partition, isDeep),
-                            control.findHaltReason(partition)))
-                    .toList();
+            try (LogAudit audit = new LogAudit(source, control.getView(), control.getDescription())) {
+                verdicts = partitions.parallelStream()
+                        .map(partition -> addSharedHalt(
+                                CopyAudit.auditCopy(directory.createInspector(), source, partition, isDeep),
+                                () -> Optional.ofNullable(control.findHaltReason(partition))
+                                        .or(() -> Optional.ofNullable(audit.findHaltReason(partition)))))
+                        .toList();
+            }
         }
         TextTable table = new TextTable("TASK", "VERDICT", "REASON");
         for (int index = 0; index < partitions.size(); index++) {
@@ -78,8 +83,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     /** Keeps the finding on the files, since it tells which disk can reseed the log. */
-    private static Verdict addSharedHalt(Verdict ofCopy, @Nullable String haltReason) {
-        return haltReason == null || ofCopy.kind() == Kind.HALT
+    private static Verdict addSharedHalt(Verdict ofCopy, Supplier<Optional<String>> sharedHalt) {
+        String haltReason = ofCopy.kind() == Kind.HALT ? null : sharedHalt.get().orElse(null);
+        return haltReason == null
                 ? ofCopy
                 : new Verdict(Kind.HALT, haltReason + " (otherwise " + ofCopy.kind() + ": " + ofCopy.reason() + ")");
     }

@@ -1,0 +1,115 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.PublishedOffset;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Reseed;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import dev.attest.task.PhaseName;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The changelog and the control topic are lost while each of two stopped workers has one of the two tasks. */
+class LostTopicsTest extends LoadedFleetTestBase {
+    private List<Machine> machines;
+    private int resultCount;
+
+    @BeforeEach
+    void loseTopics() {
+        startWorkers(2, 0, 2, 20_000);
+        producer.stop();
+        runFor(10_000);
+        machines = fleet.listEnabled();
+        killWorkers();
+        resultCount = countResults();
+        environment.cluster().createTopic(environment.getTopics().getChangelog(), 2, 1 << 20);
+        environment.cluster().createTopic(environment.getTopics().getControl().topic(), 1, 1 << 20);
+    }
+
+    @Test
+    void groupOffsetsHaltAWorkerWithAnEmptyDisk() {
+        startWorker(fleet.machines().get(2));
+
+        assertAllHalted("has offsets of this application's commits");
+    }
+
+    @Test
+    void offsetsWithoutMetadataHaltItToo() {
+        environment
+                .cluster()
+                .getGroupOffsets()
+                .replaceAll((input, published) -> new PublishedOffset(published.offset(), ""));
+
+        startWorker(fleet.machines().get(2));
+
+        assertAllHalted("use another application.id");
+    }
+
+    @Test
+    void diskThatLacksATaskHaltsBothUntilEachIsReseeded() {
+        environment.cluster().getGroupOffsets().clear();
+        Machine partial = machines.stream()
+                .filter(machine -> machine.getDisk().durableSequences().size() == 1)
+                .findFirst()
+                .orElseThrow();
+
+        startWorker(partial);
+        assertAllHalted("state directory has a copy of task");
+        killWorkers();
+        startWorker(fleet.machines().get(2));
+        assertAllHalted("state directory has a copy of task");
+
+        killWorkers();
+        machines.forEach(machine -> runAction(
+                machine, log -> Reseed.writeCopies(log, List.of(0, 1), StateDisk.DIRECTORY, ResultPolicy.EXACT)));
+        machines.forEach(machine -> runAction(machine, RecoveryTestBase::setCopiesAside));
+        runAction(partial, log -> Resume.clearHalts(log, List.of(0, 1), ResultPolicy.EXACT));
+        producer.appendToAll();
+        machines.forEach(this::startWorker);
+
+        assertThat(countResults()).isEqualTo(resultCount + 2);
+    }
+
+    private void assertAllHalted(String expectedReason) {
+        assertThat(countResults()).isEqualTo(resultCount);
+        for (int partition : List.of(0, 1)) {
+            assertThat(fleet.listCopies(partition)).singleElement().satisfies(copy -> {
+                assertThat(copy.phase()).isEqualTo(PhaseName.HALTED);
+                assertThat(copy.verdict().reason()).contains(expectedReason).doesNotContain("reset");
+            });
+        }
+    }
+
+    private void runAction(Machine machine, Consumer<DamagedLog> action) {
+        assertThat(new RecoverProcess(environment, fleet, new History(environment.workload(), 2), machine.getDisk())
+                        .runAction(action))
+                .isTrue();
+    }
+
+    private void startWorker(Machine machine) {
+        machine.setEnabled(true);
+        runFor(15_000);
+    }
+
+    private void killWorkers() {
+        fleet.machines().forEach(machine -> machine.setEnabled(false));
+        fleet.crashAll(false);
+        runFor(1_000);
+    }
+
+    private int countResults() {
+        return IntStream.of(0, 1)
+                .map(partition -> environment
+                        .getPartition(environment.getTopics().outputs().get(0), partition)
+                        .readCommitted(0)
+                        .size())
+                .sum();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.attest.recovery;
+
+import dev.attest.changelog.LogDamageException;
+import dev.attest.control.ControlView;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogReader;
+import dev.attest.log.PositionLostException;
+import dev.attest.protocol.InputTopicIds;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.InputProgress;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Predicts the halts that a task's next owner would find in the inputs, the outputs and the consumer group. Thread-safe. */
+public final class LogAudit implements AutoCloseable {
+    private final ChangelogSource source;
+    private final ControlView control;
+    private final LogDescription description;
+    private final LogReader inputReader;
+
+    /** {@code description} has the topics of the identity records. */
+    public LogAudit(ChangelogSource source, ControlView control, LogDescription description) {
+        this.source = source;
+        this.control = control;
+        this.description = description;
+        inputReader = source.getLog().openReader(LogReader.Purpose.INPUT);
+    }
+
+    /** Returns why task {@code partition} would halt, or null. Blocks. */
+    public @Nullable String findHaltReason(int partition) {
+        CommitPoint last = source.findLastCommitPoint(partition, 0);
+        try {
+            if (last != null) {
+                checkInputs(partition, last.header().progress());
+            }
+        } catch (PositionLostException | LogDamageException e) {
+            // A running owner can have processed and then deleted those records.
+            return Objects.equals(last, source.findLastCommitPoint(partition, 0)) ? e.getMessage() : null;
+        }
+        return LostCommits.findEvidence(source, control, description, partition, /* isFenced= */ false)
+                .describeLoss();
+    }
+
+    private void checkInputs(int partition, InputProgress progress) {
+        InputTopicIds.checkIds(progress, description);
+        progress.positions().forEach((topic, position) -> {
+            // An input that a rollback has removed keeps its position, but no identity record names it.
+            if (position.offset() >= 0 && description.topics().containsKey(topic)) {
+                InputProbe.checkPosition(
+                        inputReader, new TopicPartition(topic, partition), position, source.getScheduling());
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        inputReader.close();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.attest.recovery;
+
+import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.LostCommitCheck;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.control.OutputOffsets;
+import dev.attest.control.PublishedCommit;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.CommitHash;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evidence outside the changelog that a task has had commits after its last one, for commands.
+ *
+ * @param inOutput describes a result of such a commit
+ * @param inGroup describes such a commit in the consumer group
+ */
+record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
+    /** Blocks. {@code isFenced} states that no session of the task can commit any more. */
+    static LostCommits findEvidence(
+            ChangelogSource source, ControlView control, LogDescription description, int partition, boolean isFenced) {
+        Log log = source.getLog();
+        BlockingScheduling scheduling = source.getScheduling();
+        CommitPoint last = source.findLastCommitPoint(partition, 0);
+        LostCommitCheck check = new LostCommitCheck(
+                source.openChangelog(partition),
+                last,
+                last == null ? OutputOffsets.EMPTY : readOutputOffsets(source, partition, last),
+                control.getBaseline(partition));
+        List<TopicPartition> candidates = new ArrayList<>();
+
+        for (var topic : description.topics().entrySet()) {
+            TopicPartition name = new TopicPartition(topic.getKey(), partition);
+            UUID id = topic.getValue().id();
+            candidates.add(name);
+            if (check.getBaseline().outputs().findOffset(id) != null) {
+                long endOffset = scheduling.waitForResult("the end of " + name, log.getHighWatermark(name));
+                check.startSearch(
+                        new LostCommitCheck.OutputEnd(name.topic(), id, endOffset),
+                        source.getOffsets(partition).end());
+            }
+        }
+        scheduling.waitUntil("the outputs of task " + partition, () -> check.pollSearches(isFenced));
+        var groupOffsets =
+                scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
+        LostCommits evidence = new LostCommits(
+                check.findOutputEvidence(),
+                check.findGroupEvidence(
+                        groupOffsets, source.getIdentity(partition).changelogTopicId()));
+        // A running owner can have committed meanwhile.
+        return evidence.describeLoss() == null
+                        || Objects.equals(
+                                last,
+                                source.findLastCommitPoint(
+                                        partition, source.getOffsets(partition).end()))
+                ? evidence
+                : new LostCommits(null, null);
+    }
+
+    /** Returns the reason with which the next owner would halt, or null. */
+    @Nullable
+    String describeLoss() {
+        return inOutput != null ? inOutput : inGroup;
+    }
+
+    /**
+     * Records that no present evidence counts against the last commit of the halted and fenced task {@code partition}.
+     *
+     * @throws IllegalStateException if an output has results of a later commit, unless {@code policy} overrides that
+     */
+    static void supersedeEvidence(DamagedLog log, int partition, ResultPolicy policy) {
+        String laterResult = policy.mayRepeat() || policy.isMatchConfirmed()
+                ? null
+                : findEvidence(log.getSource(), log.getControl(), log.getDescription(), partition, /* isFenced= */ true)
+                        .inOutput();
+        if (laterResult != null) {
+            throw new IllegalStateException("task " + partition + " would repeat results, because " + laterResult
+                    + ". Follow 'Lost commits' in docs/runbook.md, or pass --repeat-results");
+        }
+        List<TopicPartition> candidates = log.getTopics().listAll().stream()
+                .map(topic -> new TopicPartition(topic, partition))
+                .toList();
+        var groupOffsets = log.waitForResult(
+                "the consumer group's offsets", log.getSource().getLog().fetchPublishedOffsets(candidates));
+        ControlRecord.Baseline previous = log.getControl().getBaseline(partition);
+        // The group's generation is the higher one after a loss of the control topic.
+        long generation = PublishedCommit.streamCommits(groupOffsets)
+                .mapToLong(PublishedCommit::generation)
+                .reduce(previous == null ? 0 : previous.generation(), Math::max);
+        CommitHeader last = log.findLastCommit(partition);
+        log.readBack(log.getControlWriter()
+                .append(new ControlRecord.Baseline(
+                        partition, generation + 1, last == null ? CommitHash.NONE : last.hash(), OutputOffsets.EMPTY)));
+    }
+
+    private static OutputOffsets readOutputOffsets(ChangelogSource source, int partition, CommitPoint commit) {
+        try (CommitReader reader = new CommitReader(source.openChangelog(partition), commit.offset())) {
+            reader.useSchemaOf(commit.header());
+            source.getScheduling().waitUntil(ChainCheck.describe(commit), () -> reader.poll() != null);
+            return reader.getOutputOffsets();
+        }
+    }
+}
