@@ -1,8 +1,11 @@
 package dev.attest.payments;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The value of a record on {@link Payments#IMPORTS}: seen IDs and opening totals of merchants of one partition. It is a
@@ -12,7 +15,12 @@ import java.util.Arrays;
  * 0 merchant payment_id timestamp_seconds_minus_the_previous_entry's
  * 1 merchant currency total_minor payment_count
  * 2 start_offset end_offset is_final
+ * 3 as 0, for an ID of a backup
+ * 4 merchant currency restored_total
+ * 5 property_name property_value
  * </pre>
+ *
+ * <p>Entries 3 to 5 need feature level 3.
  */
 public final class ImportBatch {
     /** Receives the entries of a batch. */
@@ -21,6 +29,12 @@ public final class ImportBatch {
 
         void visitTotal(byte[] merchant, byte[] currency, Total total);
 
+        void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs);
+
+        void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored);
+
+        void visitProperty(String name, String value);
+
         void visitHandover(long startOffset, long endOffset, boolean isFinal);
     }
 
@@ -28,6 +42,9 @@ public final class ImportBatch {
     private static final byte ID_ENTRY = 0;
     private static final byte TOTAL_ENTRY = 1;
     private static final byte HANDOVER_ENTRY = 2;
+    private static final byte RESTORED_ID_ENTRY = 3;
+    private static final byte RESTORED_TOTAL_ENTRY = 4;
+    private static final byte PROPERTY_ENTRY = 5;
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
@@ -36,10 +53,32 @@ public final class ImportBatch {
 
     /** Adds an ID that was accepted at {@code timestampMs}. The arrays are results of {@link Identifiers#encodeId}. */
     public void addId(byte[] merchant, byte[] paymentId, long timestampMs) {
-        startEntry(ID_ENTRY, merchant, paymentId);
-        Varints.writeLong(timestampMs / 1000 - previousTimestampSeconds, buffer);
-        previousTimestampSeconds = timestampMs / 1000;
-        maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+        writeId(ID_ENTRY, merchant, paymentId, timestampMs);
+        advanceStreamTime(timestampMs);
+    }
+
+    /** Adds an ID of a backup, which keeps {@code timestampMs} and does not advance stream time. */
+    public void addRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+        writeId(RESTORED_ID_ENTRY, merchant, paymentId, timestampMs);
+    }
+
+    /** Adds a total of a backup. */
+    public void addRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
+        startEntry(RESTORED_TOTAL_ENTRY, merchant, currency);
+        restored.writeFields(buffer);
+    }
+
+    /** Sets a property of the task's {@link ImportLedger}. Each argument has 1 to 256 bytes of UTF-8. */
+    public void addProperty(String name, String value) {
+        startEntry(
+                PROPERTY_ENTRY,
+                Objects.requireNonNull(Identifiers.encodeId(name), name),
+                Objects.requireNonNull(Identifiers.encodeId(value), value));
+    }
+
+    /** Makes the batch advance the task's stream time to {@code streamTimeMs}. */
+    public void advanceStreamTime(long streamTimeMs) {
+        maxTimestampMs = Math.max(maxTimestampMs, streamTimeMs);
     }
 
     /** Adds an opening total. {@code currency} is a result of {@link Identifiers#encodeCurrency}. */
@@ -55,7 +94,7 @@ public final class ImportBatch {
         Varints.writeLong(startOffset, buffer);
         Varints.writeLong(endOffset, buffer);
         Varints.writeLong(isFinal ? 1 : 0, buffer);
-        maxTimestampMs = Math.max(maxTimestampMs, streamTimeMs);
+        advanceStreamTime(streamTimeMs);
     }
 
     /** Removes the entries, and keeps the memory. */
@@ -97,13 +136,22 @@ public final class ImportBatch {
                             Varints.readLong(input), Varints.readLong(input), Varints.readLong(input) != 0);
                     continue;
                 }
+                if (type == PROPERTY_ENTRY) {
+                    visitor.visitProperty(new String(readField(input), UTF_8), new String(readField(input), UTF_8));
+                    continue;
+                }
                 byte[] merchant = readField(input);
                 byte[] field = readField(input);
                 if (type == ID_ENTRY) {
                     timestampSeconds += Varints.readLong(input);
                     visitor.visitId(merchant, field, 1000 * timestampSeconds);
                 } else if (type == TOTAL_ENTRY && field.length == Identifiers.CURRENCY_LENGTH) {
-                    visitor.visitTotal(merchant, field, new Total(Varints.readLong(input), Varints.readLong(input)));
+                    visitor.visitTotal(merchant, field, Total.readFields(input));
+                } else if (type == RESTORED_ID_ENTRY) {
+                    timestampSeconds += Varints.readLong(input);
+                    visitor.visitRestoredId(merchant, field, 1000 * timestampSeconds);
+                } else if (type == RESTORED_TOTAL_ENTRY && field.length == Identifiers.CURRENCY_LENGTH) {
+                    visitor.visitRestoredTotal(merchant, field, RestoredTotal.readFields(input));
                 } else {
                     throw createMalformedError(input);
                 }
@@ -111,6 +159,12 @@ public final class ImportBatch {
         } catch (BufferUnderflowException e) {
             throw createMalformedError(input);
         }
+    }
+
+    private void writeId(byte type, byte[] merchant, byte[] paymentId, long timestampMs) {
+        startEntry(type, merchant, paymentId);
+        Varints.writeLong(timestampMs / 1000 - previousTimestampSeconds, buffer);
+        previousTimestampSeconds = timestampMs / 1000;
     }
 
     private void writeType(byte type) {

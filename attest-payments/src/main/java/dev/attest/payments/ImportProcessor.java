@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * Applies {@link ImportBatch} values and gives no results. Applying a batch again changes nothing.
  *
  * <p>An ID is added unless it is present or expired. A total is an opening balance: it is added to what live payments
- * have contributed and replaces any earlier opening balance, so the outcome does not depend on their order.
+ * have contributed and replaces any earlier opening balance, so the outcome does not depend on their order. A
+ * total without an exact result is not applied, which the {@link ImportLedger} tells the command.
  */
 final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Visitor {
     private static final Logger LOG = LoggerFactory.getLogger(ImportProcessor.class);
@@ -38,6 +40,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
     private final List<Runnable> additions = new ArrayList<>();
+    private long batchOffset;
 
     ImportProcessor(
             TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Partitioner partitioner, Handover handover) {
@@ -64,19 +67,40 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     @Override
     public void process(InputRecord<byte[], byte[]> record) {
         additions.clear();
+        batchOffset = record.getOffset();
         byte[] markers = record.getKey();
         if (markers != null) {
             ImportMarker.decodeMarkers(markers).forEach(openImports::applyMarker);
+            updateLedger(ledger -> ledger.withMarkerOffset(batchOffset));
         }
         ImportBatch.visitEntries(record.requireValue(), this);
         applyAdditions();
     }
 
     @Override
+    public boolean reject(InputRecord<byte[], byte[]> record, String reason) {
+        if (record.getValue() == null) {
+            return false;
+        }
+        batchOffset = record.getOffset();
+        recordRefusal("an operator removed the batch at offset " + batchOffset + ". Run the import again");
+        return true;
+    }
+
+    @Override
     public void visitId(byte[] merchant, byte[] paymentId, long timestampMs) {
+        enqueueId(merchant, paymentId, () -> seenIds.add(merchant, paymentId, timestampMs));
+    }
+
+    @Override
+    public void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+        enqueueId(merchant, paymentId, () -> seenIds.restorePair(merchant, paymentId, timestampMs));
+    }
+
+    private void enqueueId(byte[] merchant, byte[] paymentId, Runnable addition) {
         addMerchant(merchant);
         seenIds.prefetch(merchant, paymentId);
-        additions.add(() -> seenIds.add(merchant, paymentId, timestampMs));
+        additions.add(addition);
         if (additions.size() == MAX_PREFETCH_COUNT) {
             applyAdditions();
         }
@@ -89,31 +113,53 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void visitTotal(byte[] merchant, byte[] currency, Total opening) {
+        updateTotal(merchant, currency, imported -> imported.withOpening(opening));
+    }
+
+    @Override
+    public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
+        updateTotal(merchant, currency, imported -> imported.withRestoredTotal(restored));
+    }
+
+    @Override
+    public void visitProperty(String name, String value) {
+        updateLedger(ledger -> ledger.withProperty(name, value));
+    }
+
+    private void updateTotal(byte[] merchant, byte[] currency, UnaryOperator<ImportedTotal> update) {
         addMerchant(merchant);
         byte[] key = TotalKeys.encodeKey(merchant, currency);
-        byte[] stored = importedTotals.get(key);
-        Total previous = stored == null ? Total.ZERO : Total.decode(stored);
-        if (previous.equals(opening)) {
+        ImportedTotal previous = ImportedTotal.decodeValue(importedTotals.get(key));
+        ImportedTotal next = update.apply(previous);
+        if (previous.equals(next)) {
             return;
         }
-        Total current = Objects.requireNonNullElse(totals.get(key), Total.ZERO);
-        try {
-            totals.put(
-                    key,
-                    new Total(
-                            Math.addExact(
-                                    Math.subtractExact(current.totalMinor(), previous.totalMinor()),
-                                    opening.totalMinor()),
-                            Math.addExact(current.paymentCount() - previous.paymentCount(), opening.paymentCount())));
-            importedTotals.put(key, opening.encode());
-        } catch (ArithmeticException e) {
-            LOG.error(
-                    "Skipped the imported {} {} of merchant {}: adding it to {} would overflow 64 bits",
-                    TotalKeys.decodeCurrency(key),
-                    opening,
-                    new String(merchant, StandardCharsets.UTF_8),
-                    current);
+        String cause = next.findAmbiguity();
+        if (cause == null) {
+            Total current = Objects.requireNonNullElse(totals.get(key), Total.ZERO);
+            try {
+                totals.put(key, next.replaceContribution(current, previous));
+                importedTotals.put(key, next.encodeValue());
+                return;
+            } catch (ArithmeticException e) {
+                cause = "adding it to " + current
+                        + " would overflow 64 bits. Correct the row, and run the import again";
+            }
         }
+        recordRefusal("the " + TotalKeys.decodeCurrency(key) + " total of merchant "
+                + new String(merchant, StandardCharsets.UTF_8) + " was not applied: " + cause);
+    }
+
+    private void recordRefusal(String cause) {
+        LOG.error("Import batch at offset {}: {}", batchOffset, cause);
+        updateLedger(ledger -> ledger.withRefusal(batchOffset, cause));
+    }
+
+    private void updateLedger(UnaryOperator<ImportLedger> update) {
+        byte[] key = ImportLedger.getStoreKey();
+        importedTotals.put(
+                key,
+                update.apply(ImportLedger.decodeValue(importedTotals.get(key))).encodeValue());
     }
 
     /** A replay must not begin on an incomplete snapshot. */

@@ -24,9 +24,9 @@ public final class Payments {
     public static final Topic<byte[], byte[]> IMPORTS = Topic.managed("import", Serdes.ByteArray(), Serdes.ByteArray());
 
     static final KeyValueSpec<byte[], Total> TOTALS = KeyValueSpec.of("totals", Serdes.ByteArray(), Total.SERDE);
-    /** Encoded {@link Total}s, and the entry of {@link OpenImports}. */
+    /** Encoded {@link ImportedTotal}s, and the entries of {@link OpenImports} and {@link ImportLedger}. */
     static final KeyValueSpec<byte[], byte[]> IMPORTED_TOTALS =
-            KeyValueSpec.of("imported-totals", Serdes.ByteArray(), Serdes.ByteArray());
+            KeyValueSpec.of(ImportLedger.STORE_NAME, Serdes.ByteArray(), Serdes.ByteArray());
 
     /** A merchant's totals by currency. */
     public static final QuerySpec<String, SortedMap<String, Total>> TOTALS_QUERY =

@@ -20,7 +20,10 @@ public record Total(long totalMinor, long paymentCount) {
     }
 
     static Total decode(byte[] bytes) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        return readFields(ByteBuffer.wrap(bytes));
+    }
+
+    static Total readFields(ByteBuffer buffer) {
         return new Total(Varints.readLong(buffer), Varints.readLong(buffer));
     }
 }

@@ -19,6 +19,21 @@ class StoredFormatTest {
         ImportBatch copy = new ImportBatch();
         ImportBatch.visitEntries(HEX.parseHex(IMPORT_BATCH), new ImportBatch.Visitor() {
             @Override
+            public void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+                throw new AssertionError("unexpected restored ID");
+            }
+
+            @Override
+            public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
+                throw new AssertionError("unexpected " + restored);
+            }
+
+            @Override
+            public void visitProperty(String name, String value) {
+                throw new AssertionError("unexpected property " + name);
+            }
+
+            @Override
             public void visitHandover(long startOffset, long endOffset, boolean isFinal) {
                 throw new AssertionError("the batch has no handover");
             }

@@ -4,10 +4,14 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads CSV with a header line. The separator is the one under which that line has a merchant_id column. */
 final class CsvRowReader implements RowReader {
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
-    private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
     private static final int MAX_FIELD_LENGTH = 1 << 20;
+
+    /** The gzip header that an export writes. A file that another tool has saved again has another one, or none. */
+    private static final byte[] EXPORT_HEADER = HexFormat.of().parseHex("1f8b08000000000000ff");
 
     private final Path file;
     /** The field of each column, or null if it is unknown. */
@@ -30,6 +36,7 @@ final class CsvRowReader implements RowReader {
     private Iterator<CsvRecord> records = Collections.emptyIterator();
     private String separatorPattern = "";
     private long lineNumber = 1;
+    private boolean hasExportHeader;
 
     CsvRowReader(Path file) {
         this.file = file;
@@ -55,9 +62,9 @@ final class CsvRowReader implements RowReader {
 
     @Override
     public void checkRow(Map<Field, String> row) throws InvalidRowException {
-        if (!row.containsKey(Field.EXPORT_VERSION)) {
-            checkId(Field.MERCHANT_ID, row.getOrDefault(Field.MERCHANT_ID, ""));
-            checkId(Field.PAYMENT_ID, row.getOrDefault(Field.PAYMENT_ID, ""));
+        if (!hasExportHeader || !row.containsKey(Field.EXPORT_VERSION)) {
+            AlteredIds.checkId(Field.MERCHANT_ID, row.getOrDefault(Field.MERCHANT_ID, ""));
+            AlteredIds.checkId(Field.PAYMENT_ID, row.getOrDefault(Field.PAYMENT_ID, ""));
         }
     }
 
@@ -73,22 +80,10 @@ final class CsvRowReader implements RowReader {
         }
     }
 
-    /** Refuses the traces that tools leave in CSV. An altered ID would silently never match a payment. */
-    private static void checkId(Field field, String id) throws InvalidRowException {
-        if (id.indexOf('\uFFFD') >= 0) {
-            throw new InvalidRowException(field + " is not valid UTF-8; save the file as UTF-8");
-        }
-        boolean isPadded = id.trim().length() < id.length();
-        if (isPadded || (id.contains("E+") && ROUNDED_NUMBER.matcher(id).matches())) {
-            throw RowDecoder.createError(
-                    Map.of(field, id),
-                    field,
-                    (isPadded ? "no padding" : "the ID before a spreadsheet rounded it")
-                            + "; use JSON Lines if this is the exact ID");
-        }
-    }
-
     private void readHeader() throws IOException, InvalidRowException {
+        try (InputStream input = Files.newInputStream(file)) {
+            hasExportHeader = Arrays.equals(input.readNBytes(EXPORT_HEADER.length), EXPORT_HEADER);
+        }
         for (char separator : SEPARATORS) {
             close();
             reader = CsvReader.builder()

@@ -1,10 +1,12 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlView;
+import dev.attest.control.Definition;
 import dev.attest.execution.HandoverState;
-import dev.attest.recovery.ChangelogSource;
-import dev.attest.runtime.BlockingScheduling;
-import dev.attest.store.CommittedRecord;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.payments.Payments;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -13,8 +15,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -26,27 +30,23 @@ final class Cutover {
     /** The tasks have caught up if they are where the old system was this many polls ago. Their published offsets lag. */
     private static final int MAX_LAG_POLLS = 6;
 
-    /** Per partition. A committed offset can be past markers and aborted records that a task has not passed. */
-    private static final long MAX_LAG_OFFSETS = 1_000;
-
-    private static final int READER_COUNT = 32;
+    /** The ledger property that records a group in which a member was seen, so that its stop is detectable. */
+    private static final String MEMBER_SEEN_PREFIX = "member-seen/";
 
     private final ImportSession session;
-    private final ChangelogSource changelog;
+    private final TaskReports tasks;
     private final InputOffsets input;
     private final List<SnapshotPosition> positions;
     private final PrintWriter output;
     private final long[] startOffsets;
     private final long[] logStarts;
+    private SortedMap<String, String> properties = new TreeMap<>();
+    private List<HandoverState> handovers = List.of();
+    private boolean isSourceGroup;
 
-    Cutover(
-            ImportSession session,
-            ChangelogSource changelog,
-            InputOffsets input,
-            List<SnapshotPosition> positions,
-            PrintWriter output) {
-        this.session = session;
-        this.changelog = changelog;
+    Cutover(TaskReports tasks, InputOffsets input, List<SnapshotPosition> positions, PrintWriter output) {
+        session = tasks.session();
+        this.tasks = tasks;
         this.input = input;
         this.positions = positions;
         this.output = output;
@@ -57,18 +57,24 @@ final class Cutover {
 
     /** Returns once every task has committed its start offset. */
     void startTasks() throws IOException, InterruptedException {
-        session.waitForAllTasks();
-        InputProgress[] progress = readProgress();
+        properties = tasks.readProperties();
+        List<InputProgress> progress = tasks.readProgress();
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
         positions.forEach(position ->
-                checkTask(position, getState(progress[position.partition()]), logEnds[position.partition()]));
-        if (Stream.of(progress).allMatch(task -> task.streamTimeMs() == 0) && !Arrays.equals(startOffsets, logStarts)) {
+                checkTask(position, getState(progress.get(position.partition())), logEnds[position.partition()]));
+        new RestoreState(properties)
+                .checkCutover(positions, input.description().topicId().toString());
+        if (!properties.containsKey(RestoreState.IMPORTED)
+                && positions.get(0).content() == null
+                && progress.stream().allMatch(task -> task.streamTimeMs() == 0)
+                && !Arrays.equals(startOffsets, logStarts)) {
             throw new ConfigurationException(
-                    "The application has no payment IDs; run 'attest import' on the snapshot first");
+                    "The application has no imported rows; run 'attest import' on the snapshot first");
         }
         sendHandover(startOffsets, /* isFinal= */ false);
         session.waitForAllTasks();
-        if (Stream.of(readProgress()).anyMatch(task -> getState(task).equals(HandoverState.HELD))) {
+        handovers = tasks.readProgress().stream().map(this::getState).toList();
+        if (handovers.contains(HandoverState.HELD)) {
             throw new IllegalStateException(
                     "An import is running or was killed. Let it finish or run it again, then repeat this command");
         }
@@ -76,6 +82,11 @@ final class Cutover {
 
     /** Refuses a group whose offsets are before the snapshot or past the end of the input. */
     void checkGroup(String groupId) {
+        TaskContent content = positions.get(0).content();
+        isSourceGroup = content != null
+                ? content.applicationId().equals(groupId)
+                : ClusterAdmin.getResult(input.admin().listTopics().names())
+                        .contains(Payments.IMPORTS.resolveName(groupId));
         long[] offsets = checkGroupOffsets(groupId, input.fetchCommitted(groupId));
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
         for (int partition = 0; partition < offsets.length; partition++) {
@@ -87,14 +98,19 @@ final class Cutover {
         }
     }
 
-    /** Returns the group's committed offsets, which must not be before the snapshot. */
+    /**
+     * Returns the group's committed offsets, which must not be before the snapshot. Those of the exported application
+     * trail its commits, and it has written every result before the snapshot.
+     */
     private long[] checkGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> committed) {
         if (committed.isEmpty()) {
             throw input.createMissingGroupError(groupId);
         }
         long[] offsets = input.toArray(committed, logStarts);
         for (int partition = 0; partition < offsets.length; partition++) {
-            if (offsets[partition] < startOffsets[partition]) {
+            if (isSourceGroup) {
+                offsets[partition] = Math.max(offsets[partition], startOffsets[partition]);
+            } else if (offsets[partition] < startOffsets[partition]) {
                 throw new ConfigurationException("The snapshot reflects partition " + partition + " up to offset "
                         + startOffsets[partition] + ", but consumer group " + groupId + " has committed only "
                         + offsets[partition] + ", so results would be lost");
@@ -108,29 +124,51 @@ final class Cutover {
      *
      * @param isKnownStopped whether a group may be fenced although no member was ever seen in it
      */
-    long[] followGroup(String groupId, GroupFence fence, String applicationId, boolean isKnownStopped)
+    long[] followGroup(String groupId, GroupFence fence, ReplayCheck replay, boolean isKnownStopped)
             throws InterruptedException {
+        ControlView control = tasks.readControl();
+        ProducerFence producers = new ProducerFence(input.admin(), groupId, findOutputTopic(control), output::println);
         List<long[]> history = new ArrayList<>();
-        boolean isStopDetectable = isKnownStopped;
+        String memberSeen = MEMBER_SEEN_PREFIX + DigestUtils.sha256Hex(groupId);
+        boolean hasTakenOver = handovers.stream().anyMatch(HandoverState::isFinal);
+        boolean isStopDetectable = isKnownStopped || hasTakenOver || properties.containsKey(memberSeen);
+        String stalledTask = null;
         for (long pollCount = 0; ; pollCount++) {
             long[] offsets = checkGroupOffsets(groupId, input.fetchCommitted(groupId));
+            requireNoOverlap(groupId, offsets);
             sendHandover(offsets, /* isFinal= */ false);
             history.add(offsets);
             long[] expected = history.size() > MAX_LAG_POLLS ? history.remove(0) : history.get(0);
-            long[] actual = input.toArray(input.fetchCommitted(applicationId), startOffsets);
-            long lag = IntStream.range(0, actual.length)
-                    .mapToLong(index -> expected[index] - actual[index])
-                    .filter(count -> count > MAX_LAG_OFFSETS)
-                    .sum();
+            long[] actual = input.toArray(input.fetchCommitted(tasks.applicationId()), startOffsets);
+            long lag = replay.measureLag(actual, expected);
+            boolean isReportDue = pollCount % MAX_LAG_POLLS == 0;
+            if (isReportDue) {
+                stalledTask = replay.findStalledTask();
+            }
             GroupFence.State state = fence.fetchState();
-            isStopDetectable |= state != GroupFence.State.EMPTY;
-            if (lag == 0 && isStopDetectable) {
-                var committed = fence.pollFinalOffsets(input.listPartitions());
-                if (committed.isPresent()) {
-                    return checkGroupOffsets(groupId, committed.get());
+            if (!isStopDetectable && state != GroupFence.State.EMPTY) {
+                isStopDetectable = true;
+                if (control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+                    session.sendProperties(Map.of(memberSeen, RestoreState.TRUE));
+                    session.flushBatches();
                 }
             }
-            if (pollCount % MAX_LAG_POLLS == 0) {
+            if (hasTakenOver || (lag == 0 && stalledTask == null)) {
+                if (!isStopDetectable) {
+                    throw new ConfigurationException(
+                            "Consumer group " + groupId
+                                    + " has no member that could show a stop. Stop the old system, then repeat this command with --old-system-stopped");
+                }
+                var committed = fence.pollFinalOffsets(input.listPartitions(), producers::pollFence);
+                if (committed.isPresent()) {
+                    long[] finalOffsets = checkGroupOffsets(groupId, committed.get());
+                    requireNoOverlap(groupId, finalOffsets);
+                    return finalOffsets;
+                }
+            }
+            if (isReportDue && stalledTask != null) {
+                output.println("Keep the old system running: " + stalledTask);
+            } else if (isReportDue) {
                 output.println(
                         lag > 0
                                 ? String.format(
@@ -155,11 +193,27 @@ final class Cutover {
         return switch (state) {
             case HAS_OLD_MEMBERS ->
                 "Stop the old system now; waiting until consumer group " + groupId + " has no member";
-            case EMPTY ->
-                "Consumer group " + groupId
-                        + " has no member that could show a stop. Stop the old system, then repeat this command with --old-system-stopped";
-            case JOINING, FENCED -> "Waiting for the open transactions of consumer group " + groupId;
+            case EMPTY, JOINING, FENCED ->
+                "Waiting for the open transactions of consumer group " + groupId + " and of the output";
         };
+    }
+
+    private static String findOutputTopic(ControlView control) {
+        Definition definition = Objects.requireNonNull(control.getAgreement()).getDefinition();
+        return definition.topics().keySet().stream()
+                .filter(topic -> !definition.isInput(topic))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void requireNoOverlap(String groupId, long[] offsets) {
+        for (int partition = 0; partition < offsets.length; partition++) {
+            String overlap =
+                    OldGroupMonitor.describeOverlap(groupId, partition, offsets[partition], handovers.get(partition));
+            if (overlap != null) {
+                throw new IllegalStateException(overlap);
+            }
+        }
     }
 
     private void checkTask(SnapshotPosition position, HandoverState state, long logEnd) {
@@ -198,22 +252,5 @@ final class Cutover {
 
     private HandoverState getState(InputProgress progress) {
         return HandoverState.fromProgress(progress, input.description().name());
-    }
-
-    private InputProgress[] readProgress() throws IOException, InterruptedException {
-        InputProgress[] progress = new InputProgress[positions.size()];
-        Jobs.runJobs(
-                IntStream.range(0, progress.length)
-                        .<Jobs.Job>mapToObj(partition ->
-                                () -> new BlockingScheduling().waitUntil("the last commit of task " + partition, () -> {
-                                    CommittedRecord last = changelog.findLastCommit(partition);
-                                    progress[partition] = last == null
-                                            ? InputProgress.INITIAL
-                                            : last.record().getHeader().progress();
-                                    return session.isAppliedBy(partition, progress[partition]);
-                                }))
-                        .toList(),
-                READER_COUNT);
-        return progress;
     }
 }

@@ -103,12 +103,23 @@ public final class CutoverCommand implements Callable<Integer> {
         List<SnapshotPosition> positions = positionsFile != null
                 ? SnapshotPosition.readPositions(positionsFile, logStarts.length)
                 : IntStream.range(0, logStarts.length)
-                        .mapToObj(partition -> new SnapshotPosition(partition, logStarts[partition], 0, ""))
+                        .mapToObj(partition -> new SnapshotPosition(partition, logStarts[partition], 0, "", null))
                         .toList();
-        try (ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
+        if (positions.stream()
+                        .allMatch(row -> row.content() == null
+                                && row.nextOffset() == 0
+                                && row.topicId().isEmpty())
+                && positions.stream().anyMatch(row -> row.streamTimeMs() > 0)) {
+            throw new ConfigurationException(
+                    positionsFile + " has no position, as after an export before a cut-over. Pass the"
+                            + " positions of the snapshot that the exported application had imported, or --from-beginning if the rows reflect no record of topic "
+                            + inputTopic);
+        }
+        try (ReplayCheck replay = new ReplayCheck(connection, input);
+                ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
                 ChangelogSource changelog = new ChangelogSource(
                         KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new)) {
-            Cutover cutover = new Cutover(session, changelog, input, positions, output);
+            Cutover cutover = new Cutover(new TaskReports(session, changelog, applicationId), input, positions, output);
             if (groupId != null) {
                 cutover.checkGroup(groupId);
             }
@@ -116,7 +127,7 @@ public final class CutoverCommand implements Callable<Integer> {
             cutover.takeOver(
                     groupId == null || fence == null
                             ? cutover.getStartOffsets()
-                            : cutover.followGroup(groupId, fence, applicationId, isOldSystemStopped));
+                            : cutover.followGroup(groupId, fence, replay, isOldSystemStopped));
         }
         output.println("Application " + applicationId + " has taken over topic " + inputTopic + ".");
     }

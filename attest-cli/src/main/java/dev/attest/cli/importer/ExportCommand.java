@@ -2,20 +2,20 @@ package dev.attest.cli.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.attest.api.CommittedState;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
-import dev.attest.config.ConfigurationException;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.MerchantTotal;
-import dev.attest.payments.Payments;
+import dev.attest.payments.RestoredTotal;
+import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.TaskSnapshot;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitPoint;
-import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
@@ -24,20 +24,17 @@ import dev.attest.store.StoreOptions;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.Uuid;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +46,7 @@ import picocli.CommandLine.Option;
                 "Writes the payment IDs and totals as files for 'attest import', and the input positions that they reflect.",
         footer = {
             "",
-            "It reads only the changelog, so the workers can be running or stopped. Each task is exported at one commit, and compared with that commit's digests."
+            "It reads only Kafka, so the workers can be running or stopped. Each task is exported at one commit, and compared with that commit's digests."
         })
 public final class ExportCommand implements Callable<Integer> {
     private static final long BUDGET_BYTES_PER_THREAD = 128 << 20;
@@ -103,8 +100,9 @@ public final class ExportCommand implements Callable<Integer> {
         ApplicationProgram program = new ApplicationProgram(new JobOptions().createApplication(), applicationId);
         try (ChangelogSource source = new ChangelogSource(
                         KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new);
+                Admin admin = connection.connectAdmin();
                 ExportDirectory directory = new ExportDirectory(outputDirectory)) {
-            exportTasks(source, program, directory);
+            exportTasks(source, new ExportSource(source, admin, applicationId), program, directory);
             directory.publishFiles(List.copyOf(positions.values()));
         }
         System.out.printf(
@@ -112,7 +110,8 @@ public final class ExportCommand implements Callable<Integer> {
         return Main.SUCCESS;
     }
 
-    private void exportTasks(ChangelogSource source, ApplicationProgram program, ExportDirectory directory)
+    private void exportTasks(
+            ChangelogSource source, ExportSource evidence, ApplicationProgram program, ExportDirectory directory)
             throws IOException, InterruptedException {
         StoreOptions options = StoreOptions.forMemoryBudget(
                 Math.min(Runtime.getRuntime().maxMemory() / 3, threadCount * BUDGET_BYTES_PER_THREAD));
@@ -124,8 +123,15 @@ public final class ExportCommand implements Callable<Integer> {
                     .<Jobs.Job>mapToObj(partition -> () -> {
                         try (TaskSnapshot snapshot =
                                 TaskSnapshot.rebuildTask(source, partition, scratch, program.getStores())) {
-                            writeRows(snapshot, program, directory, partition, source.getPartitionCount());
-                            positions.put(partition, createPosition(partition, snapshot.getCommit(), program));
+                            positions.put(
+                                    partition,
+                                    writeRows(
+                                            snapshot,
+                                            evidence,
+                                            program,
+                                            directory,
+                                            partition,
+                                            source.getPartitionCount()));
                         }
                     })
                     .toList();
@@ -146,8 +152,9 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private void writeRows(
+    private SnapshotPosition writeRows(
             TaskSnapshot snapshot,
+            ExportSource evidence,
             ApplicationProgram program,
             ExportDirectory directory,
             int partition,
@@ -158,19 +165,24 @@ public final class ExportCommand implements Callable<Integer> {
                 .findFirst()
                 .orElseThrow()
                 .name();
-        String suffix = String.format(Locale.ROOT, "-%05d.csv.gz", partition);
-        try (ExportFile ids = new ExportFile(
-                        directory.resolveStaged("ids" + suffix),
-                        ExportFile.ID_FIELDS,
-                        partition,
-                        partitionCount,
-                        idCount);
-                ExportFile totals = new ExportFile(
-                        directory.resolveStaged("totals" + suffix),
-                        ExportFile.TOTAL_FIELDS,
-                        partition,
-                        partitionCount,
-                        totalCount)) {
+        CommitPoint commit = snapshot.getCommit();
+        InputProgress progress =
+                commit == null ? InputProgress.INITIAL : commit.header().progress();
+        evidence.checkTask(partition, progress);
+        ExportFile ids = new ExportFile(
+                directory.resolveStaged(ExportFile.formatName("ids", partition)),
+                ExportFile.ID_FIELDS,
+                partition,
+                partitionCount,
+                idCount);
+        ExportFile totals = new ExportFile(
+                directory.resolveStaged(ExportFile.formatName("totals", partition)),
+                ExportFile.TOTAL_FIELDS,
+                partition,
+                partitionCount,
+                totalCount);
+        try (ids;
+                totals) {
             snapshot.visitMembers(idStore, (merchant, paymentId, timestampSeconds) -> {
                 Jobs.checkCancelled();
                 ids.writeRow(
@@ -178,35 +190,34 @@ public final class ExportCommand implements Callable<Integer> {
                         new String(paymentId, UTF_8),
                         Long.toString(1000 * timestampSeconds));
             });
-            MerchantTotal.scanTotals(program.openCommittedState(snapshot.getReader(), snapshot.getCommit()))
-                    .forEach(row -> totals.writeRow(
-                            row.merchant(),
-                            row.currency(),
-                            Long.toString(row.total().totalMinor()),
-                            Long.toString(row.total().paymentCount())));
+            CommittedState state = program.openCommittedState(snapshot.getReader(), commit);
+            MerchantTotal.scanTotals(state)
+                    .forEach(row -> writeTotal(totals, row, RestoredTotal.fromState(state, partition, row)));
         }
+        return evidence.createPosition(
+                partition,
+                progress,
+                inputTopic,
+                new TaskContent(
+                        program.getTopics().applicationId(),
+                        partitionCount,
+                        evidence.getWindowSeconds(),
+                        ids.getRowCount(),
+                        ids.computeChecksum(),
+                        totals.getRowCount(),
+                        totals.computeChecksum()));
     }
 
-    private SnapshotPosition createPosition(int partition, @Nullable CommitPoint commit, ApplicationProgram program) {
-        InputProgress progress =
-                commit == null ? InputProgress.INITIAL : commit.header().progress();
-        List<String> inputs = new ArrayList<>(progress.positions().keySet());
-        inputs.remove(Payments.IMPORTS.resolveName(program.getTopics().applicationId()));
-        if (inputs.isEmpty()) {
-            return new SnapshotPosition(partition, 0, progress.streamTimeMs(), "");
-        }
-        String input = inputs.size() == 1 ? inputs.get(0) : inputTopic;
-        InputPosition position = progress.positions().get(input);
-        if (position == null) {
-            throw new ConfigurationException(
-                    "task " + partition + " has positions in the topics " + inputs + "; name one with --input");
-        }
-        UUID id = progress.topicIds().get(input);
-        return new SnapshotPosition(
-                partition,
-                position.offset(),
-                progress.streamTimeMs(),
-                id == null ? "" : new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()).toString());
+    private static void writeTotal(ExportFile file, MerchantTotal row, RestoredTotal restored) {
+        Total opening = restored.opening();
+        String absent = restored.isOpeningKnown() ? "" : RowDecoder.UNKNOWN_OPENING;
+        file.writeRow(
+                row.merchant(),
+                row.currency(),
+                Long.toString(row.total().totalMinor()),
+                Long.toString(row.total().paymentCount()),
+                opening == null ? absent : Long.toString(opening.totalMinor()),
+                opening == null ? absent : Long.toString(opening.paymentCount()));
     }
 
     private String describeCounts() {

@@ -1,8 +1,9 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /** One pass over one file, which sends or only validates its rows. */
 final class FileImport {
@@ -32,6 +33,7 @@ final class FileImport {
     private final PrintWriter output;
     private final Map<Field, String> row = new EnumMap<>(Field.class);
     private boolean isFirstRow = true;
+    private @Nullable String backupVersion;
 
     FileImport(Path file, PrintWriter output) {
         this.file = file;
@@ -59,12 +61,14 @@ final class FileImport {
     }
 
     /**
-     * Sends the rows after {@code resumePoint}, and returns once Kafka has confirmed them.
+     * Sends the IDs after {@code resumePoint} and all totals, and returns once Kafka has confirmed them. A total is sent
+     * again because an earlier file can have replaced it, or a task can have refused it.
      *
      * @throws ConfigurationException at the first invalid row, after the earlier rows are confirmed
      */
     private void sendRows(ImportWriter sender, ResumePoint resumePoint, List<CountDownLatch> earlierFiles)
             throws IOException, InterruptedException {
+        verifyCompression(file);
         Iterator<CountDownLatch> unsentFiles = earlierFiles.iterator();
         RowDecoder decoder = new RowDecoder(sender);
         long skippedCount = resumePoint.readRowCount();
@@ -77,7 +81,7 @@ final class FileImport {
         try (RowReader reader = RowReader.open(file)) {
             try {
                 while (readRow(reader)) {
-                    if (++rowCount <= skippedCount) {
+                    if (++rowCount <= skippedCount && !row.containsKey(Field.TOTAL_MINOR)) {
                         continue;
                     }
                     while (row.containsKey(Field.TOTAL_MINOR) && unsentFiles.hasNext()) {
@@ -100,8 +104,8 @@ final class FileImport {
                 throw new ConfigurationException(describeError(reader, e)
                         + "\nThe rows before this line were sent. Importing them again changes nothing.");
             }
-        } catch (EOFException | ZipException | UncheckedIOException e) {
-            throw createReadError(e);
+        } catch (UncheckedIOException e) {
+            throw createReadError(file, e);
         }
         sender.flushBatches();
         resumePoint.writeRowCount(rowCount);
@@ -110,6 +114,7 @@ final class FileImport {
 
     /** Checks every row without Kafka, and throws a {@link ConfigurationException} that lists the first errors. */
     void validateRows() throws IOException {
+        verifyCompression(file);
         RowDecoder decoder = RowDecoder.createValidator();
         List<String> errors = new ArrayList<>();
         try (RowReader reader = RowReader.open(file)) {
@@ -125,8 +130,8 @@ final class FileImport {
             } catch (InvalidRowException e) {
                 errors.add(describeError(reader, e));
             }
-        } catch (EOFException | ZipException | UncheckedIOException e) {
-            throw createReadError(e);
+        } catch (UncheckedIOException e) {
+            throw createReadError(file, e);
         }
         if (!errors.isEmpty()) {
             throw new ConfigurationException(String.join("\n", errors));
@@ -141,11 +146,27 @@ final class FileImport {
         if (!hasRow && isFirstRow) {
             throw new InvalidRowException("the file has no rows, as after a failed export");
         }
+        String version = RowDecoder.isBackupRow(row) ? row.get(Field.EXPORT_VERSION) : null;
+        if (hasRow && !isFirstRow && !Objects.equals(version, backupVersion)) {
+            throw new InvalidRowException("the file mixes rows of a backup with other rows");
+        }
+        backupVersion = version;
         isFirstRow = false;
         return hasRow;
     }
 
-    private ConfigurationException createReadError(Exception error) {
+    /** A gzip checksum follows the data, and a damaged row that was sent before it could not be withdrawn. */
+    private static void verifyCompression(Path file) {
+        if (RowReader.isCompressed(file)) {
+            try (InputStream content = RowReader.openContent(file)) {
+                content.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException e) {
+                throw createReadError(file, e);
+            }
+        }
+    }
+
+    static ConfigurationException createReadError(Path file, Exception error) {
         return new ConfigurationException(
                 file + " is truncated or unreadable: " + Objects.requireNonNullElse(error.getCause(), error), error);
     }

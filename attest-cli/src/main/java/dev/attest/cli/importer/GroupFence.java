@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.MemberToRemove;
@@ -96,8 +97,11 @@ final class GroupFence {
     /**
      * Fences the group if it has no old member, and returns its final offsets. Returns nothing while it has one, or while
      * an open transaction has pending offsets.
+     *
+     * @param producerFence is called once the group is fenced, and returns whether the old producers are finished
      */
-    Optional<Map<TopicPartition, OffsetAndMetadata>> pollFinalOffsets(Collection<TopicPartition> partitions) {
+    Optional<Map<TopicPartition, OffsetAndMetadata>> pollFinalOffsets(
+            Collection<TopicPartition> partitions, BooleanSupplier producerFence) {
         State state = fetchState();
         if (state != State.JOINING) {
             settledNs = System.nanoTime();
@@ -108,9 +112,13 @@ final class GroupFence {
             settledNs = System.nanoTime();
             state = fetchState();
         }
-        if (state != State.FENCED) {
-            return Optional.empty();
-        }
+        // A transaction with pending offsets may finish, and an old producer can commit until it is fenced.
+        return state == State.FENCED && fetchStableOffsets(partitions).isPresent() && producerFence.getAsBoolean()
+                ? fetchStableOffsets(partitions)
+                : Optional.empty();
+    }
+
+    private Optional<Map<TopicPartition, OffsetAndMetadata>> fetchStableOffsets(Collection<TopicPartition> partitions) {
         // The admin client omits a partition with pending offsets. A consumer waits for them.
         try (var consumer = createConsumer(Map.of())) {
             return Optional.of(consumer.committed(Set.copyOf(partitions), OFFSETS_TIMEOUT));

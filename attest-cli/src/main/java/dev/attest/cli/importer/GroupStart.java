@@ -2,6 +2,7 @@ package dev.attest.cli.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.attest.RunningWorker;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.execution.HandoverState;
 import java.io.PrintWriter;
@@ -20,6 +21,7 @@ public final class GroupStart {
     private static final Logger LOG = LoggerFactory.getLogger(GroupStart.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(2);
 
     private final ConnectionOptions connection;
     private final InputOffsets input;
@@ -59,14 +61,17 @@ public final class GroupStart {
         }
     }
 
-    /** Runs until the process ends. Without {@code startsTasks}, it only renews the fence of {@code attest cutover}. */
-    public void startThread(boolean startsTasks) {
-        Thread thread = new Thread(() -> runLoop(startsTasks), "attest-group-fence");
+    /** Runs until the process ends. Without {@code startsTasks}, it only renews and monitors the fence of {@code attest cutover}. */
+    public void startThread(boolean startsTasks, String outputTopic, RunningWorker worker) {
+        ProducerFence producers = new ProducerFence(input.admin(), groupId, outputTopic, LOG::info);
+        OldGroupMonitor monitor = new OldGroupMonitor(connection.createConfig(), input, groupId, worker);
+        Thread thread = new Thread(() -> runLoop(startsTasks, producers, monitor), "attest-group-fence");
         thread.setDaemon(true);
         thread.start();
     }
 
-    private void runLoop(boolean startsTasks) {
+    private void runLoop(boolean startsTasks, ProducerFence producers, OldGroupMonitor monitor) {
+        long renewalNs = System.nanoTime();
         boolean isPending = startsTasks;
         if (isPending) {
             LOG.info("New tasks start once consumer group {} has no member and no open transaction", groupId);
@@ -75,8 +80,14 @@ public final class GroupStart {
             while (true) {
                 Duration delay = RETRY_INTERVAL;
                 try {
-                    isPending = isPending && !pollStart();
-                    delay = isPending ? POLL_INTERVAL : fence.renewFence();
+                    isPending = isPending && !pollStart(producers);
+                    if (!isPending && fence.fetchState() == GroupFence.State.FENCED) {
+                        if (System.nanoTime() - renewalNs >= 0) {
+                            renewalNs = System.nanoTime() + fence.renewFence().toNanos();
+                        }
+                        monitor.checkOffsets();
+                    }
+                    delay = isPending ? POLL_INTERVAL : MONITOR_INTERVAL;
                 } catch (RuntimeException | ExecutionException e) {
                     LOG.warn("Cannot take over from consumer group {}: {}", groupId, e.toString());
                 }
@@ -88,14 +99,17 @@ public final class GroupStart {
     }
 
     /** A task that has started ignores the record. */
-    private boolean pollStart() throws ExecutionException, InterruptedException {
-        var committed = fence.pollFinalOffsets(input.listPartitions());
+    private boolean pollStart(ProducerFence producers) throws ExecutionException, InterruptedException {
+        String applicationId = connection.createConfig().getApplicationId();
+        // The producers were fenced before any task started.
+        var committed = fence.pollFinalOffsets(
+                input.listPartitions(),
+                () -> !input.fetchCommitted(applicationId).isEmpty() || producers.pollFence());
         if (committed.isEmpty()) {
             return false;
         }
         long[] offsets = input.toArray(committed.get(), input.fetchOffsets(OffsetSpec.earliest()));
-        ImportTopic topic =
-                ImportTopic.open(input.admin(), connection.createConfig().getApplicationId());
+        ImportTopic topic = ImportTopic.open(input.admin(), applicationId);
         PrintWriter output = new PrintWriter(System.err, true, UTF_8);
         try (ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output)) {
             for (int partition = 0; partition < topic.getPartitionCount(); partition++) {

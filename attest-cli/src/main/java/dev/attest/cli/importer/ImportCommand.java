@@ -7,6 +7,10 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.FeatureLevel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -14,12 +18,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -93,7 +101,14 @@ public final class ImportCommand implements Callable<Integer> {
             throw new ConfigurationException(
                     "--partitioner is " + partitioner + "; expected one of " + Partitioner.HASHES);
         }
+        Backup backup = Backup.inspectFiles(files, threadCount);
+        if (backup != null && backup.checksums().isEmpty()) {
+            output.println("This backup has export version 1, which lists no files, so its completeness is unchecked.");
+        }
         if (isDryRun) {
+            if (backup != null) {
+                backup.requireAllFiles();
+            }
             Jobs.runJobs(
                     files.stream()
                             .<Jobs.Job>map(file -> new FileImport(file, output)::validateRows)
@@ -104,17 +119,18 @@ public final class ImportCommand implements Callable<Integer> {
         AttestConfig config = connection.createConfig();
         Files.createDirectories(progressDirectory.toAbsolutePath());
         try (Admin admin = connection.connectAdmin()) {
-            return importFiles(config, ImportTopic.open(admin, config.getApplicationId()));
+            return importFiles(config, ImportTopic.open(admin, config.getApplicationId()), backup);
         } catch (ExecutionException e) {
             throw new KafkaException(
                     "A request to " + connection.getBootstrapServers() + " failed: " + e.getCause(), e);
         }
     }
 
-    private int importFiles(AttestConfig config, ImportTopic topic)
+    private int importFiles(AttestConfig config, ImportTopic topic, @Nullable Backup backup)
             throws IOException, InterruptedException, ExecutionException {
         int partitionCount = topic.getPartitionCount();
-        topic.checkInput(ImportTopic.describeTopic(topic.admin(), inputTopic, "check --input"));
+        TopicDescription input = ImportTopic.describeTopic(topic.admin(), inputTopic, "check --input");
+        topic.checkInput(input);
         String mismatch = PartitionerCheck.findMismatch(
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
         List<ResumePoint> resumePoints = new ArrayList<>();
@@ -122,20 +138,58 @@ public final class ImportCommand implements Callable<Integer> {
             resumePoints.add(
                     new ResumePoint(progressDirectory, file, topic.description().topicId() + "/" + partitioner));
         }
-        try (ImportSession session = topic.openSession(connection, timeout, output)) {
+        try (ImportSession session = topic.openSession(connection, timeout, output);
+                ChangelogSource changelog = new ChangelogSource(
+                        KafkaLog.connect(config, topic.applicationId()),
+                        topic.applicationId(),
+                        BlockingScheduling::new)) {
+            TaskReports tasks = new TaskReports(session, changelog, topic.applicationId());
+            if (backup != null && backup.partitionCount() != partitionCount && mismatch != null) {
+                throw new ConfigurationException(mismatch);
+            }
+            Restore restore = backup == null ? null : new Restore(backup, tasks, input, partitioner);
             int writerCount = Math.min(threadCount, files.size());
             List<Jobs.Job> jobs = FileImport.createJobs(
                     resumePoints, () -> new ImportWriter(session, partitioner, mismatch, writerCount), output);
-            session.runImport(computeImportId(), () -> Jobs.runJobs(jobs, writerCount));
-        }
-        for (ResumePoint resumePoint : resumePoints) {
-            resumePoint.checkFileUnchanged();
-        }
-        for (ResumePoint resumePoint : resumePoints) {
-            resumePoint.delete();
+            boolean isResumed = false;
+            for (ResumePoint resumePoint : resumePoints) {
+                isResumed |= resumePoint.readRowCount() > 0;
+            }
+            long[] startOffsets = session.runImport(computeImportId(), () -> {
+                if (restore != null) {
+                    restore.sendPreamble();
+                }
+                Jobs.runJobs(jobs, writerCount);
+            });
+            for (ResumePoint resumePoint : resumePoints) {
+                resumePoint.checkFileUnchanged();
+            }
+            // After a refusal, the next run must send every row again.
+            for (ResumePoint resumePoint : resumePoints) {
+                resumePoint.delete();
+            }
+            if (isResumed) {
+                // A task can have refused a batch of the earlier run.
+                Arrays.fill(startOffsets, 0);
+            }
+            confirmImport(tasks, startOffsets, restore);
         }
         output.println("The workers have committed all rows.");
         return Main.SUCCESS;
+    }
+
+    private void confirmImport(TaskReports tasks, long[] startOffsets, @Nullable Restore restore)
+            throws IOException, InterruptedException {
+        if (!tasks.requireAppliedRows(startOffsets)) {
+            output.println("Workers of 0.2.0 report a total that would overflow only in their logs.");
+        }
+        if (restore != null) {
+            restore.sendReceipts(output);
+        }
+        if (tasks.readControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+            tasks.session().sendProperties(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
+            tasks.session().waitForAllTasks();
+        }
     }
 
     /** Depends only on the files' content, so that a resumed import closes the one that was killed. */

@@ -7,7 +7,9 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -34,9 +36,16 @@ final class ImportSession implements AutoCloseable {
         return progress.getPartitionCount();
     }
 
-    /** Returns once the workers have committed all batches that {@code sender} has passed to {@link #sendBatch}. */
-    void runImport(long importId, Jobs.Job sender) throws IOException, InterruptedException {
+    /**
+     * Returns once the workers have committed all batches that {@code sender} has passed to {@link #sendBatch}.
+     *
+     * @return for each partition, the offset after the opening marker
+     */
+    long[] runImport(long importId, Jobs.Job sender) throws IOException, InterruptedException {
         broadcastMarker(ImportMarker.createOpening(importId, System.currentTimeMillis()));
+        long[] startOffsets = IntStream.range(0, getPartitionCount())
+                .mapToLong(progress::getEndOffset)
+                .toArray();
         try {
             progress.waitUntilApplied("This run has sent no rows");
             sender.run();
@@ -46,6 +55,22 @@ final class ImportSession implements AutoCloseable {
             broadcastMarker(ImportMarker.createClosing(importId));
         }
         progress.waitUntilApplied("All rows are in topic " + topic);
+        return startOffsets;
+    }
+
+    /** Returns once every task has committed its {@link ImportLedger} again. The marker closes no import. */
+    void requestLedgers() {
+        broadcastMarker(ImportMarker.createClosing(0));
+        waitForAllTasks();
+    }
+
+    /** Needs feature level 3. The properties are spread over the tasks, which keeps each ledger small. */
+    void sendProperties(Map<String, String> properties) {
+        properties.forEach((name, value) -> {
+            ImportBatch batch = new ImportBatch();
+            batch.addProperty(name, value);
+            sendRecord(Math.floorMod(name.hashCode(), getPartitionCount()), null, batch);
+        });
     }
 
     void sendBatch(int partition, ImportBatch batch) {

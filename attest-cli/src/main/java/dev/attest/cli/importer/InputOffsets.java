@@ -10,9 +10,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /** Looks up offsets of the input topic, as arrays by partition. */
@@ -28,8 +30,13 @@ record InputOffsets(Admin admin, TopicDescription description) {
     }
 
     long[] fetchOffsets(OffsetSpec spec) {
+        return fetchOffsets(spec, IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    long[] fetchOffsets(OffsetSpec spec, IsolationLevel isolation) {
         var result = admin.listOffsets(
-                listPartitions().stream().collect(Collectors.toMap(partition -> partition, partition -> spec)));
+                listPartitions().stream().collect(Collectors.toMap(partition -> partition, partition -> spec)),
+                new ListOffsetsOptions(isolation));
         return listPartitions().stream()
                 .mapToLong(partition -> ClusterAdmin.getResult(result.partitionResult(partition))
                         .offset())

@@ -3,8 +3,10 @@ package dev.attest.cli.importer;
 import dev.attest.payments.Identifiers;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Payments;
+import dev.attest.payments.RestoredTotal;
 import dev.attest.payments.Total;
 import java.time.DateTimeException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,12 @@ final class RowDecoder {
     }
 
     /** The format of {@code attest export}, whose values are exact, however unusual. */
-    static final String EXPORT_VERSION = "1";
+    static final String EXPORT_VERSION = "2";
+
+    /** The opening balance of a total that was restored from export version 1. */
+    static final String UNKNOWN_OPENING = "unknown";
+
+    private static final List<String> READABLE_VERSIONS = List.of("1", EXPORT_VERSION);
 
     /** March 1973. A smaller value is a count of seconds, and its ID would be dropped as expired. */
     private static final long MIN_TIMESTAMP_MS = 100_000_000_000L;
@@ -51,8 +58,11 @@ final class RowDecoder {
     void decodeRow(Map<Field, String> row) throws InvalidRowException {
         byte[] merchant = decodeId(row, Field.MERCHANT_ID);
         Long partition = decodePartition(row);
-        if (!row.getOrDefault(Field.EXPORT_VERSION, EXPORT_VERSION).equals(EXPORT_VERSION)) {
-            throw createError(row, Field.EXPORT_VERSION, EXPORT_VERSION + "; use the release that wrote this file");
+        if (!READABLE_VERSIONS.contains(row.getOrDefault(Field.EXPORT_VERSION, EXPORT_VERSION))) {
+            throw createError(
+                    row,
+                    Field.EXPORT_VERSION,
+                    "one of " + READABLE_VERSIONS + "; use the release that wrote this file");
         }
         if (row.containsKey(Field.PAYMENT_ID) == row.containsKey(Field.TOTAL_MINOR)) {
             throw new InvalidRowException("expected exactly one of " + Field.PAYMENT_ID + " and " + Field.TOTAL_MINOR);
@@ -60,7 +70,12 @@ final class RowDecoder {
         if (row.containsKey(Field.PAYMENT_ID)) {
             byte[] paymentId = decodeId(row, Field.PAYMENT_ID);
             long timestampMs = decodeTimestampMs(row);
-            router.selectBatch(merchant, partition).addId(merchant, paymentId, timestampMs);
+            ImportBatch batch = router.selectBatch(merchant, partition);
+            if (isBackupRow(row)) {
+                batch.addRestoredId(merchant, paymentId, timestampMs);
+            } else {
+                batch.addId(merchant, paymentId, timestampMs);
+            }
             idCount++;
         } else {
             byte[] currency =
@@ -68,11 +83,38 @@ final class RowDecoder {
             if (currency == null) {
                 throw createError(row, Field.CURRENCY, "three ASCII letters");
             }
-            Total total = new Total(
-                    decodeInteger(row, Field.TOTAL_MINOR, Long.MIN_VALUE), decodeInteger(row, Field.PAYMENT_COUNT, 0));
-            router.selectBatch(merchant, partition).addTotal(merchant, currency, total);
+            Total total = decodeTotal(row, Field.TOTAL_MINOR, Field.PAYMENT_COUNT);
+            if (isBackupRow(row)) {
+                RestoredTotal restored = decodeRestoredTotal(row, total);
+                router.selectBatch(merchant, partition).addRestoredTotal(merchant, currency, restored);
+            } else {
+                router.selectBatch(merchant, partition).addTotal(merchant, currency, total);
+            }
             totalCount++;
         }
+    }
+
+    /** Returns whether {@code attest export} has written {@code row}. */
+    static boolean isBackupRow(Map<Field, String> row) {
+        return row.containsKey(Field.EXPORT_VERSION)
+                && row.containsKey(Field.PARTITION)
+                && row.containsKey(Field.PARTITION_COUNT);
+    }
+
+    private static Total decodeTotal(Map<Field, String> row, Field amount, Field count) throws InvalidRowException {
+        return new Total(decodeInteger(row, amount, Long.MIN_VALUE), decodeInteger(row, count, 0));
+    }
+
+    private static RestoredTotal decodeRestoredTotal(Map<Field, String> row, Total total) throws InvalidRowException {
+        String opening = row.get(Field.OPENING_TOTAL_MINOR);
+        boolean isKnown = EXPORT_VERSION.equals(row.get(Field.EXPORT_VERSION)) && !UNKNOWN_OPENING.equals(opening);
+        return new RestoredTotal(
+                (int) decodeInteger(row, Field.PARTITION, 0),
+                total,
+                isKnown && opening != null
+                        ? decodeTotal(row, Field.OPENING_TOTAL_MINOR, Field.OPENING_PAYMENT_COUNT)
+                        : null,
+                isKnown);
     }
 
     String describeCounts() {
@@ -122,7 +164,7 @@ final class RowDecoder {
         return id;
     }
 
-    private static long decodeInteger(Map<Field, String> row, Field field, long minimum) throws InvalidRowException {
+    static long decodeInteger(Map<Field, String> row, Field field, long minimum) throws InvalidRowException {
         long value;
         try {
             value = Long.parseLong(getValue(row, field).strip());

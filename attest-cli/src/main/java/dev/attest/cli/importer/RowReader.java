@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Reads the rows of a file as text fields. */
 interface RowReader extends Closeable {
@@ -16,12 +17,20 @@ interface RowReader extends Closeable {
         return file.toString().matches("(?is).*\\.[ct]sv(\\.gz)?") ? new CsvRowReader(file) : new JsonRowReader(file);
     }
 
+    static boolean isCompressed(Path file) {
+        return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+    }
+
     /** Decompresses the file if its name ends with .gz. */
     static InputStream openContent(Path file) throws IOException {
         InputStream input = Files.newInputStream(file);
         try {
-            return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-                    ? new GZIPInputStream(input, 64 << 10)
+            // Unlike GZIPInputStream, this class does not take a damaged header of a later member for the end.
+            return isCompressed(file)
+                    ? GzipCompressorInputStream.builder()
+                            .setInputStream(new BufferedInputStream(input, 64 << 10))
+                            .setDecompressConcatenated(true)
+                            .get()
                     : input;
         } catch (IOException e) {
             input.close();

@@ -52,7 +52,7 @@ final class HandoverOptions {
         RunningWorker worker = starter.apply(Payments.createApplication(
                 job.inputTopic, job.outputTopic, job.window, job.partitioner, groupStart != null || awaitsCutover));
         if (groupStart != null) {
-            groupStart.startThread(/* startsTasks= */ !awaitsCutover);
+            groupStart.startThread(/* startsTasks= */ !awaitsCutover, job.outputTopic, worker);
         }
         return worker;
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.api.Partitioner;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Total;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileImportTest {
     private static final String JSON = """
@@ -145,6 +147,76 @@ class FileImportTest {
     }
 
     @Test
+    void gzipFileWithADamagedMemberSendsNoRow() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (int index = 0; index < 2; index++) {
+            try (OutputStream member = new GZIPOutputStream(bytes)) {
+                member.write(JSON.getBytes(UTF_8));
+            }
+        }
+        byte[] content = bytes.toByteArray();
+        Path file = directory.resolve("a.jsonl.gz");
+        List<byte[]> damaged = new ArrayList<>();
+        damaged.add(Arrays.copyOf(Arrays.copyOf(content, content.length / 2), content.length));
+        IntStream.range(content.length / 2 + 1, content.length)
+                .forEach(length -> damaged.add(Arrays.copyOf(content, length)));
+        for (byte[] variant : damaged) {
+            Files.write(file, variant);
+            assertThatThrownBy(() -> sendFile(file, null)).hasMessageContaining("is truncated");
+        }
+        assertThat(producer.history()).isEmpty();
+
+        sendFile(Files.write(file, content), null);
+        assertThat(output.toString()).contains("sent 4 payment IDs and 2 totals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1.2e+17",
+                "1,2E+17",
+                "1.2E17",
+                "12345.0",
+                "1,234,567",
+                "a\u00a0",
+                "\ufeffa",
+                "=\"00123\"",
+                "'00123",
+                "\\N",
+                "NULL",
+                "#N/A",
+                "A\\\\2027",
+                "a\\tb"
+            })
+    void alteredIdIsRefusedAlsoBesideExportVersion(String id) throws IOException {
+        for (String version : List.of("", "1")) {
+            Path file = writeId(id, version);
+            assertThatThrownBy(() -> sendFile(file, null))
+                    .hasMessageContainingAll("line 2: payment_id is", "use JSON Lines");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1e17", "00123", "12.5", "A\\2027\\new", "a b", "a=", "o'brien", "10.0.0.0", "#17"})
+    void idWithoutATraceOfAToolIsSent(String id) throws IOException {
+        sendFile(writeId(id, ""), null);
+        assertThat(new String(producer.history().get(0).value(), UTF_8)).contains(id);
+    }
+
+    @Test
+    void resumedImportSendsCorrectionsAfterARewrittenFile() throws IOException {
+        String header = "merchant_id,currency,total_minor,payment_count\n";
+        Path totals = Files.writeString(directory.resolve("totals.csv"), header + "m,EUR,1000,1\n");
+        Path corrections = Files.writeString(directory.resolve("corrections.csv"), header + "m,EUR,1500,2\n");
+        new ResumePoint(directory, corrections, "destination").writeRowCount(1);
+        sendFiles(List.of(totals, corrections), null);
+
+        ImportBatch expected = new ImportBatch();
+        expected.addTotal("m".getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(1_500, 2));
+        assertThat(producer.history()).last().extracting(ProducerRecord::value).isEqualTo(expected.toByteArray());
+    }
+
+    @Test
     void fileWithoutRowsIsRefused() throws IOException {
         Path file = Files.createFile(directory.resolve("a.jsonl"));
         assertThatThrownBy(() -> sendFile(file, null)).hasMessageContaining("has no rows");
@@ -207,6 +279,13 @@ class FileImportTest {
 
         sendFile(Files.writeString(file, JSON.replace("{\"merchant", "{\"partition\":3,\"merchant")), mismatch);
         assertThat(producer.history()).extracting(ProducerRecord::partition).containsExactly(3);
+    }
+
+    private Path writeId(String id, String exportVersion) throws IOException {
+        return Files.writeString(
+                directory.resolve("a.tsv"),
+                "merchant_id\tpayment_id\ttimestamp_ms\texport_version\nm\t" + id + "\t1700000000000\t" + exportVersion
+                        + "\n");
     }
 
     private void sendFile(Path file, String partitionerMismatch) throws IOException {

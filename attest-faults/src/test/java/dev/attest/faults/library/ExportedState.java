@@ -70,7 +70,7 @@ record ExportedState(Path directory) {
         return rows;
     }
 
-    private List<Path> listFiles(String prefix) throws IOException {
+    List<Path> listFiles(String prefix) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             return files.filter(file -> file.getFileName().toString().matches(prefix + ".*\\.csv\\.gz"))
                     .sorted()

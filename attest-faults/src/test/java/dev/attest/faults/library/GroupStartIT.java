@@ -71,7 +71,7 @@ class GroupStartIT {
                     .contains("misspelt has no committed offset");
             TopicPartition input = new TopicPartition(job.getInputTopic(), 0);
             ConsumerGroupMetadata member;
-            try (var old = createConsumer(groupId, protocol)) {
+            try (var old = createConsumer(cluster, groupId, protocol)) {
                 joinGroup(old, job);
                 member = old.groupMetadata();
                 old.commitSync(Map.of(input, new OffsetAndMetadata(10)));
@@ -121,12 +121,12 @@ class GroupStartIT {
             assertThatThrownBy(
                             () -> producer.sendOffsetsToTransaction(Map.of(input, new OffsetAndMetadata(40)), member))
                     .isInstanceOf(CommitFailedException.class);
-            try (var restarted = createConsumer(groupId, protocol)) {
+            try (var restarted = createConsumer(cluster, groupId, protocol)) {
                 assertThatThrownBy(() -> joinGroup(restarted, job)).isInstanceOf(KafkaException.class);
             }
             job.runCommand("cutover", "--release-group", "--start-from-group=" + groupId)
                     .requireExitCode(0);
-            try (var released = createConsumer(groupId, protocol)) {
+            try (var released = createConsumer(cluster, groupId, protocol)) {
                 joinGroup(released, job);
                 assertThat(released.committed(Set.of(input)).get(input).offset())
                         .isEqualTo(startOffset);
@@ -134,11 +134,11 @@ class GroupStartIT {
         }
     }
 
-    private static KafkaConsumer<String, String> createConsumer(String groupId, String protocol) {
+    static KafkaConsumer<String, String> createConsumer(LocalCluster source, String groupId, String protocol) {
         return new KafkaConsumer<>(
                 Map.<String, Object>of(
                         "bootstrap.servers",
-                        cluster.getBootstrapServers(),
+                        source.getBootstrapServers(),
                         "group.id",
                         groupId,
                         "group.protocol",
@@ -149,7 +149,7 @@ class GroupStartIT {
                 new StringDeserializer());
     }
 
-    private static void joinGroup(KafkaConsumer<String, String> consumer, PaymentsJob job) {
+    static void joinGroup(KafkaConsumer<String, String> consumer, PaymentsJob job) {
         consumer.subscribe(List.of(job.getInputTopic()));
         await().atMost(TIMEOUT).pollInSameThread().until(() -> {
             consumer.poll(Duration.ofMillis(50));

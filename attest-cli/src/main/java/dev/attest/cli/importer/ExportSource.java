@@ -1,0 +1,111 @@
+package dev.attest.cli.importer;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlView;
+import dev.attest.execution.HandoverState;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.Topics;
+import dev.attest.payments.Payments;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.TaskSnapshot;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.TaskIdentity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/** The evidence that a changelog is the application's own, and has lost no commit. */
+final class ExportSource {
+    private static final String REMEDY = ". Follow docs/runbook.md, then export again";
+
+    private final ControlView control;
+    private final String importTopic;
+    private final Map<String, UUID> pinnedIds = new TreeMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> publishedOffsets;
+
+    /** Create it before any commit is read, so that no evidence is newer than the export. */
+    ExportSource(ChangelogSource changelog, Admin admin, String applicationId) {
+        Topics topics = Topics.createInternal(applicationId);
+        importTopic = Payments.IMPORTS.resolveName(applicationId);
+        control = TaskReports.readControlTopic(changelog, applicationId);
+        if (control.getIdentities().isEmpty()) {
+            throw new IllegalStateException(
+                    "Topic " + topics.getControl().topic() + " has no identity record" + REMEDY);
+        }
+        TaskIdentity actual = changelog.getIdentity(0);
+        for (var identity : control.getIdentities()) {
+            identity.topics().forEach((name, topic) -> pinnedIds.put(name, topic.id()));
+            UUID pinnedId = Objects.requireNonNull(pinnedIds.get(topics.getChangelog()));
+            TaskIdentity pinned = new TaskIdentity(identity.clusterId(), pinnedId, 0);
+            if (!pinned.equals(actual)) {
+                throw new IllegalStateException("Topic " + topics.getChangelog()
+                        + " was recreated or mirrored: the identity record pins topic ID " + pinnedId + " of cluster "
+                        + identity.clusterId() + REMEDY);
+            }
+        }
+        publishedOffsets = ClusterAdmin.getResult(
+                admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata());
+    }
+
+    long getWindowSeconds() {
+        return TaskReports.getWindowSeconds(control);
+    }
+
+    /** Throws unless {@code progress} is that of the task's last commit, and states which payments its rows reflect. */
+    void checkTask(int partition, InputProgress progress) {
+        var halt = control.getTask(partition).halt();
+        if (halt != null) {
+            throw new IllegalStateException("Task " + partition + " is halted: " + halt.reason() + REMEDY);
+        }
+        for (String topic : pinnedIds.keySet()) {
+            if (HandoverState.fromProgress(progress, topic).equals(HandoverState.HELD)) {
+                throw new IllegalStateException("Task " + partition + " has no position in topic " + topic
+                        + " yet. Export after 'attest cutover'; until then, keep the imported files as the backup");
+            }
+            InputPosition position = progress.positions().get(topic);
+            if (position != null && TaskSnapshot.isFormerPosition(position)) {
+                throw new IllegalStateException(
+                        "Task " + partition + " has a position in a former topic " + topic + REMEDY);
+            }
+            long offset = position == null ? 0 : Math.max(0, position.offset());
+            OffsetAndMetadata published = publishedOffsets.get(new TopicPartition(topic, partition));
+            if (published != null && published.offset() > offset) {
+                throw new IllegalStateException("The changelog of task " + partition + " ends at offset " + offset
+                        + " of topic " + topic + ", but the application's consumer group has offset "
+                        + published.offset()
+                        + ". If the group was reset, run the workers until they have corrected it. Otherwise commits are lost"
+                        + REMEDY);
+            }
+        }
+    }
+
+    /** {@code inputTopic} is used only if the task has positions in several inputs. */
+    SnapshotPosition createPosition(int partition, InputProgress progress, String inputTopic, TaskContent content) {
+        List<String> inputs = new ArrayList<>(progress.positions().keySet());
+        inputs.remove(importTopic);
+        if (inputs.isEmpty()) {
+            return new SnapshotPosition(partition, 0, progress.streamTimeMs(), "", content);
+        }
+        String input = inputs.size() == 1 ? inputs.get(0) : inputTopic;
+        InputPosition position = progress.positions().get(input);
+        if (position == null) {
+            throw new ConfigurationException(
+                    "task " + partition + " has positions in the topics " + inputs + "; name one with --input");
+        }
+        UUID id = progress.topicIds().containsKey(input) ? progress.topicIds().get(input) : pinnedIds.get(input);
+        return new SnapshotPosition(
+                partition,
+                Math.max(0, position.offset()),
+                progress.streamTimeMs(),
+                id == null ? "" : new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()).toString(),
+                content);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.attest.cli.importer;
+
+import dev.attest.api.Partitioner;
+import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlView;
+import dev.attest.execution.HandoverState;
+import dev.attest.payments.ImportBatch;
+import dev.attest.store.FeatureLevel;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.TopicDescription;
+
+/** The steps that an import adds for a {@link Backup}. */
+final class Restore {
+    private final Backup backup;
+    private final ImportSession session;
+    private final RestoreState state;
+    private final Map<String, String> openingProperties;
+
+    /** Refuses an application in which the backup would not give the exact state. It sends no row. */
+    Restore(Backup backup, TaskReports tasks, TopicDescription input, Partitioner partitioner)
+            throws IOException, InterruptedException {
+        this.backup = backup;
+        session = tasks.session();
+        state = new RestoreState(tasks.readProperties());
+        checkApplication(backup, tasks.readControl());
+        backup.positions().forEach(state::addTask);
+        if (backup.positions().isEmpty()) {
+            // This entry still tells a backup of export version 1 from a later one.
+            state.addTask(new SnapshotPosition(-1, 0, 0, "", null));
+        }
+        if (backup.partitionCount() != session.getPartitionCount()) {
+            state.addPartitioner(partitioner);
+        }
+        state.requireSingleBackup();
+        openingProperties = state.takeAdditions();
+        backup.checksums().forEach(state::addFile);
+        List<HandoverState> handovers = tasks.readProgress().stream()
+                .map(progress -> HandoverState.fromProgress(progress, input.name()))
+                .toList();
+        for (SnapshotPosition position : backup.positions()) {
+            if (position.topicId().equals(input.topicId().toString())) {
+                checkStart(position, handovers.get(position.partition()));
+            }
+        }
+        String missing = state.describeMissingParts();
+        if (missing != null && !handovers.stream().allMatch(HandoverState.HELD::equals)) {
+            throw new ConfigurationException("The files lack " + missing
+                    + ". Only an application that waits with --await-cutover can import a backup in parts");
+        }
+    }
+
+    /** Call it before the first row. */
+    void sendPreamble() {
+        session.sendProperties(openingProperties);
+        long[] timesMs = backup.computeStreamTimes(session.getPartitionCount());
+        for (int partition = 0; partition < timesMs.length; partition++) {
+            ImportBatch batch = new ImportBatch();
+            batch.advanceStreamTime(timesMs[partition]);
+            session.sendBatch(partition, batch);
+        }
+        session.flushBatches();
+    }
+
+    /** Call it once the tasks have applied every row. */
+    void sendReceipts(PrintWriter output) {
+        session.sendProperties(state.takeAdditions());
+        String missing = state.describeMissingParts();
+        if (missing != null) {
+            output.println("'attest cutover' also needs " + missing);
+        }
+    }
+
+    private static void checkApplication(Backup backup, ControlView control) {
+        if (!control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+            throw new ConfigurationException("The application has feature level "
+                    + control.getFeatureLevel().getNumber() + ", and a restore needs 3; see 'attest upgrade'");
+        }
+        long windowSeconds = TaskReports.getWindowSeconds(control);
+        for (SnapshotPosition position : backup.positions()) {
+            TaskContent content = position.content();
+            if (content != null && content.windowSeconds() > windowSeconds) {
+                throw new ConfigurationException("The application's window of " + windowSeconds
+                        + " s would drop IDs of the backup; start the workers with --window " + content.windowSeconds()
+                        + "s");
+            }
+        }
+    }
+
+    private static void checkStart(SnapshotPosition position, HandoverState handover) {
+        if (!handover.equals(HandoverState.HELD) && Math.max(0, handover.startOffset()) != position.nextOffset()) {
+            throw new ConfigurationException("Task " + position.partition()
+                    + " reads the backup's input, but did not start at offset " + position.nextOffset()
+                    + ", so its totals would be wrong. Restore into a new application with --await-cutover");
+        }
+    }
+}

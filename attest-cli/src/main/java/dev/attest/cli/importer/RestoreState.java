@@ -1,0 +1,153 @@
+package dev.attest.cli.importer;
+
+import dev.attest.api.Partitioner;
+import dev.attest.config.ConfigurationException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Which backup an application restores and which of its files it has, as properties of the tasks' {@link ImportLedger}s. */
+final class RestoreState {
+    /** Set by every import that has succeeded. */
+    static final String IMPORTED = "imported";
+
+    static final String TRUE = "true";
+
+    private static final String TASK_PREFIX = "task/";
+    private static final String FILE_PREFIX = "file/";
+    private static final String PARTITIONER_PREFIX = "partitioner/";
+    private static final int MAX_LISTED_COUNT = 5;
+
+    private record SourceTask(
+            int partition,
+            int partitionCount,
+            long nextOffset,
+            String topicId,
+            String idsChecksum,
+            String totalsChecksum) {
+        static SourceTask parseValue(String value) {
+            String[] parts = value.split(",", -1);
+            return new SourceTask(
+                    Integer.parseInt(parts[0]),
+                    Integer.parseInt(parts[1]),
+                    Long.parseLong(parts[2]),
+                    parts[3],
+                    parts[4],
+                    parts[5]);
+        }
+    }
+
+    private final SortedMap<String, String> properties;
+    private final Map<String, String> additions = new TreeMap<>();
+
+    RestoreState(SortedMap<String, String> properties) {
+        this.properties = new TreeMap<>(properties);
+    }
+
+    void addTask(SnapshotPosition position) {
+        TaskContent content = Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, 0, "", 0, ""));
+        addProperty(
+                TASK_PREFIX + position.computeChecksum(),
+                position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
+                        + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum());
+    }
+
+    void addFile(String checksum) {
+        addProperty(FILE_PREFIX + checksum, TRUE);
+    }
+
+    void addPartitioner(Partitioner partitioner) {
+        addProperty(PARTITIONER_PREFIX + partitioner, partitioner.toString());
+    }
+
+    /** Returns the properties that were added since the last call. */
+    Map<String, String> takeAdditions() {
+        Map<String, String> taken = new TreeMap<>(additions);
+        additions.clear();
+        return taken;
+    }
+
+    /** Refuses two snapshots of one task, and rows that two partitioners have routed. */
+    void requireSingleBackup() {
+        List<SourceTask> tasks = listTasks();
+        if (tasks.stream().map(SourceTask::partition).distinct().count() < tasks.size()
+                || tasks.stream().map(SourceTask::partitionCount).distinct().count() > 1) {
+            throw new ConfigurationException(
+                    "These files and those that the application has imported are not of one backup."
+                            + " Restore one backup, with its own " + SnapshotPosition.FILE_NAME
+                            + ", into a new application");
+        }
+        List<String> partitioners = streamValues(PARTITIONER_PREFIX).toList();
+        if (partitioners.size() > 1) {
+            throw new ConfigurationException("The partitioners " + partitioners
+                    + " would each restore the backup's totals. Restore it into a new application");
+        }
+    }
+
+    /** Returns the parts of the backup that are not imported, or null if there is none. */
+    @Nullable
+    String describeMissingParts() {
+        List<SourceTask> tasks = listTasks();
+        SortedSet<String> missing = new TreeSet<>();
+        for (SourceTask task : tasks) {
+            Map.of("ids", task.idsChecksum(), "totals", task.totalsChecksum()).forEach((kind, checksum) -> {
+                if (!checksum.isEmpty() && !properties.containsKey(FILE_PREFIX + checksum)) {
+                    missing.add(ExportFile.formatName(kind, task.partition()));
+                }
+            });
+        }
+        Set<Integer> partitions = tasks.stream().map(SourceTask::partition).collect(Collectors.toSet());
+        IntStream.range(0, tasks.isEmpty() ? 0 : tasks.get(0).partitionCount())
+                .filter(partition -> !partitions.contains(partition))
+                .forEach(partition -> missing.add("the shard of task " + partition));
+        return missing.isEmpty()
+                ? null
+                : missing.size() + " part(s) of the backup: "
+                        + missing.stream().limit(MAX_LISTED_COUNT).collect(Collectors.joining(", "))
+                        + (missing.size() > MAX_LISTED_COUNT ? " and others" : "");
+    }
+
+    /** Refuses to start on the topic with {@code topicId} at {@code positions}, unless the tasks have exactly the state for that. */
+    void checkCutover(List<SnapshotPosition> positions, String topicId) {
+        positions.stream().filter(position -> position.content() != null).forEach(this::addTask);
+        requireSingleBackup();
+        String missing = describeMissingParts();
+        if (missing != null) {
+            throw new ConfigurationException(
+                    "The application lacks " + missing + ". Run 'attest import' on them first");
+        }
+        for (SourceTask task : listTasks()) {
+            if (task.topicId().equals(topicId)
+                    && task.nextOffset() != positions.get(task.partition()).nextOffset()) {
+                throw new ConfigurationException(
+                        "The imported backup continues at offset " + task.nextOffset() + " of partition "
+                                + task.partition() + ", not at "
+                                + positions.get(task.partition()).nextOffset()
+                                + "; pass its " + SnapshotPosition.FILE_NAME + " as --positions");
+            }
+        }
+    }
+
+    private void addProperty(String name, String value) {
+        if (properties.put(name, value) == null) {
+            additions.put(name, value);
+        }
+    }
+
+    private List<SourceTask> listTasks() {
+        return streamValues(TASK_PREFIX).map(SourceTask::parseValue).toList();
+    }
+
+    private Stream<String> streamValues(String prefix) {
+        return properties.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
+    }
+}

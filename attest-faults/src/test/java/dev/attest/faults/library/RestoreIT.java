@@ -1,0 +1,155 @@
+package dev.attest.faults.library;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore gives the exact state, or is refused with a way on. */
+class RestoreIT {
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = MigratingApplication.startCluster(directory);
+    }
+
+    @Test
+    void incompleteBackupIsRefusedUntilItsLastFileIsImported() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "whole", "whole", 1);
+                var target = new MigratingApplication(cluster, directory, "parts", "whole", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover");
+            ExportedState backup = exportAfterPayment(source, 1);
+            ExportedState later = exportAfterPayment(source, 2);
+
+            target.importFiles(backup.listFiles("ids")).requireExitCode(0);
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("totals-00000.csv.gz");
+            assertThat(target.importFiles(later.listFiles("totals")).requireExitCode(2))
+                    .contains("not of one backup");
+            assertThat(source.importFiles(later.listFiles("")).requireExitCode(2))
+                    .contains("did not start at offset 2");
+            Files.copy(
+                    backup.listFiles("totals").get(0),
+                    later.listFiles("totals").get(0),
+                    StandardCopyOption.REPLACE_EXISTING);
+            assertThat(target.importFiles(later.listFiles(""), "--dry-run").requireExitCode(2))
+                    .contains("SHA-256");
+            Files.writeString(
+                    later.getPositionsFile(),
+                    Files.readString(later.getPositionsFile()).replace("\n0,2,", "\n0,1,"));
+            assertThat(target.cutOver(later).requireExitCode(2)).contains("row_sha256");
+
+            target.importFiles(backup.listFiles("totals")).requireExitCode(0);
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("continues at offset 1");
+            target.cutOver(backup).requireExitCode(0);
+            assertThat(target.readResults(1))
+                    .singleElement()
+                    .isEqualTo(source.readResults(2).get(1));
+        }
+    }
+
+    @Test
+    void groupOfTheExportedApplicationMayTrailTheBackup() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "trailing", "trailing", 1);
+                var target = new MigratingApplication(cluster, directory, "successor", "trailing", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover");
+            ExportedState backup = exportAfterPayment(source, 1);
+            source.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets(
+                            "trailing", Map.of(new TopicPartition("trailing-input", 0), new OffsetAndMetadata(0)))
+                    .all());
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+
+            target.cutOver(backup, "--start-from-group=trailing").requireExitCode(0);
+
+            target.sendPayment(null, "m", "next", 1);
+            assertThat(target.readResults(1)).singleElement().asString().contains("\"total_minor\":101,");
+        }
+    }
+
+    @Test
+    void otherPartitionCountAddsTheTotalsOfAMerchantInTwoTasks() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "two", "two", 2);
+                var target = new MigratingApplication(cluster, directory, "three", "three", 3)) {
+            source.startWorker("--partitioner=any");
+            target.startWorker("--await-cutover");
+            source.sendPayment(0, "m", "a", 100);
+            source.sendPayment(1, "m", "b", 20);
+            assertThat(source.readResults(2)).hasSize(2);
+            List<Path> files = source.exportState().listFiles("");
+            target.importFiles(files).requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+
+            target.sendPayment(null, "m", "a", 100);
+            assertThat(target.readResults(1).get(0)).contains("duplicate", "\"total_minor\":120,\"payment_count\":2,");
+            assertThat(target.importFiles(files, "--partitioner=fnv1a").requireExitCode(2))
+                    .contains("partitioner");
+        }
+    }
+
+    /** The fixture has m0 to m5 with the payments a and 1.2E+17. m0 also has an opening balance and an untimed payment. */
+    @Test
+    void backupOfExportVersion1IsRestoredAndKeepsItsPayments() throws IOException {
+        ExportedState backup =
+                new ExportedState(Path.of("src/test/resources/backup-0.2.0").toAbsolutePath());
+        try (var target = new MigratingApplication(cluster, directory, "former", "former", 2)) {
+            target.startWorker("--await-cutover");
+            String output = target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+
+            target.sendPayment(null, "m0", "1.2E+17", 1);
+            assertThat(target.readResults(1).get(0)).contains("duplicate", "\"total_minor\":1205,\"payment_count\":4,");
+            assertThat(output).contains("completeness is unchecked");
+            assertThat(target.importTotals("m0,EUR,1000,1").requireExitCode(1))
+                    .contains("does not state the opening balance");
+            ExportedState restored = target.exportState();
+            assertThat(restored.readIds()).hasSize(13).isEqualTo(backup.readIds());
+            assertThat(restored.readTotals()).isEqualTo(backup.readTotals());
+            assertThat(restored.readRows("totals", "opening_total_minor")).containsExactly(List.of("unknown"));
+        }
+    }
+
+    @Test
+    void totalThatOverflowsFailsTheImportUntilItIsCorrected() throws IOException {
+        try (var application = new MigratingApplication(cluster, directory, "overflow", "overflow", 1)) {
+            application.startWorker();
+            application.sendPayment(null, "m", "a", 1);
+            assertThat(application.readResults(1)).hasSize(1);
+
+            assertThat(application
+                            .importTotals("m,EUR," + Long.MAX_VALUE + ",5")
+                            .requireExitCode(1))
+                    .contains("EUR total of merchant m", "overflow");
+            application.importTotals("m,EUR,1000,5").requireExitCode(0);
+
+            application.sendPayment(null, "m", "b", 1);
+            assertThat(application.readResults(2).get(1)).contains("\"total_minor\":1002,\"payment_count\":7,");
+        }
+    }
+
+    private static ExportedState exportAfterPayment(MigratingApplication source, int paymentCount) throws IOException {
+        source.sendPayment(null, "m", "p" + paymentCount, 100);
+        assertThat(source.readResults(paymentCount)).hasSize(paymentCount);
+        return source.exportState();
+    }
+}

@@ -1,0 +1,170 @@
+package dev.attest.faults.library;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.attest.api.Partitioner;
+import dev.attest.faults.process.CommandResult;
+import dev.attest.faults.process.PaymentsJob;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Takes over from an old system that sends its offsets with the group ID alone. */
+class TakeoverIT {
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = MigratingApplication.startCluster(directory);
+    }
+
+    @Test
+    void pausedOldProducerCannotCommitAfterTheTakeover() throws Exception {
+        // The group's name is a prefix of the worker's own transactional IDs.
+        try (var application = new MigratingApplication(cluster, directory, "paused-new", "paused-new", 1);
+                var old = application.beginTransaction("paused-0")) {
+            application.sendPayment(null, "m", "a", 1);
+            old.send(new ProducerRecord<>("paused-new-output", "m", "old")).get();
+            commitOffset(old, "paused", application, 1);
+            application.sendPayment(null, "m", "b", 1);
+            application.startWorker("--start-from-group=paused");
+            assertThat(application.readResults(2)).hasSize(2);
+
+            old.beginTransaction();
+            assertThatThrownBy(() -> commitOffset(old, "paused", application, 2))
+                    .isInstanceOf(KafkaException.class);
+        }
+    }
+
+    @Test
+    void commitOfAnUnidentifiedProducerHaltsTheTask() {
+        try (var application = new MigratingApplication(cluster, directory, "monitored", "monitored", 1);
+                var old = application.beginTransaction("unrelated-name")) {
+            application.sendPayment(null, "m", "a", 1);
+            commitOffset(old, "unfenced", application, 1);
+            application.sendPayment(null, "m", "b", 1);
+            application.startWorker("--start-from-group=unfenced");
+            assertThat(application.readResults(1)).hasSize(1);
+
+            old.beginTransaction();
+            commitOffset(old, "unfenced", application, 2);
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .untilAsserted(() ->
+                            assertThat(application.readWorkerLog()).contains("HALT", "after the handover at offset 1"));
+
+            application.stopWorker();
+            CommandResult.runAttest(
+                            "recover",
+                            "resume",
+                            "--application-id=monitored",
+                            "--bootstrap-server=" + cluster.getBootstrapServers())
+                    .requireExitCode(0);
+            application.startWorker();
+            application.sendPayment(null, "m", "c", 1);
+            assertThat(application.readResults(2).get(1)).contains("\"total_minor\":2,");
+        }
+    }
+
+    @Test
+    void snapshotOfTotalsTakesOverAfterTheOldSystemStopsBetweenTwoRuns() throws IOException {
+        try (var application = new MigratingApplication(cluster, directory, "repeated", "repeated", 2)) {
+            List<String> command =
+                    prepareCutover(application, "merchant_id,currency,total_minor,payment_count\nm,EUR,100,1");
+            assertThat(readFirstAdvice(application, command, Map.of())).contains("Stop the old system now");
+
+            CommandResult.runCommand("", command).requireExitCode(0);
+
+            application.sendPayment(null, "m", "b", 1);
+            assertThat(application.readResults(1)).singleElement().asString().contains("\"total_minor\":101,");
+        }
+    }
+
+    @Test
+    void haltedTaskKeepsTheOldSystemRunning() throws IOException {
+        try (var application = new MigratingApplication(cluster, directory, "halted", "halted", 2)) {
+            List<String> command = prepareCutover(
+                    application,
+                    IntStream.range(0, 400)
+                            .mapToObj(index -> "m" + index + ",a," + MigratingApplication.START_MS)
+                            .collect(Collectors.joining("\n", "merchant_id,payment_id,timestamp_ms\n", "")));
+            int wrongPartition = 1 - selectPartition();
+            application.sendPayment(wrongPartition, "m", "misrouted", 1);
+
+            assertThat(readFirstAdvice(
+                            application,
+                            command,
+                            Map.of(new TopicPartition("halted-input", wrongPartition), new OffsetAndMetadata(1))))
+                    .contains("Keep the old system running: task " + wrongPartition)
+                    .doesNotContain("Stop the old system now");
+        }
+    }
+
+    /** Imports a snapshot that reflects one payment of merchant m, and returns the command that takes over. */
+    private static List<String> prepareCutover(MigratingApplication application, String rows) throws IOException {
+        String name = application.getJob().getApplicationId();
+        application.startWorker("--await-cutover");
+        application.sendPayment(null, "m", "a", 100);
+        application
+                .importFiles(List.of(Files.writeString(directory.resolve(name + ".csv"), rows)))
+                .requireExitCode(0);
+        Path positions = Files.writeString(
+                directory.resolve(name + "-positions.csv"),
+                "partition,next_offset\n" + selectPartition() + ",1\n" + (1 - selectPartition()) + ",0\n");
+        return application.createCommand("cutover", "--positions=" + positions, "--start-from-group=old-" + name);
+    }
+
+    /** Runs {@code command} beside a member of the old group, until it says whether to stop that. Then ends both. */
+    private static String readFirstAdvice(
+            MigratingApplication application,
+            List<String> command,
+            Map<TopicPartition, OffsetAndMetadata> laterOffsets) {
+        PaymentsJob job = application.getJob();
+        try (var old = GroupStartIT.createConsumer(cluster, "old-" + job.getApplicationId(), "classic")) {
+            GroupStartIT.joinGroup(old, job);
+            old.commitSync(
+                    Map.of(new TopicPartition(job.getInputTopic(), selectPartition()), new OffsetAndMetadata(1)));
+            old.commitSync(laterOffsets);
+            try (ChildProcess cutover = cluster.startProcess(job.getApplicationId() + "-cutover", command, Map.of())) {
+                await().atMost(MigratingApplication.TIMEOUT)
+                        .until(() -> !cutover.isAlive() || cutover.readLog().contains("the old system"));
+                return cutover.readLog();
+            }
+        }
+    }
+
+    private static int selectPartition() {
+        return Partitioner.MURMUR2.selectPartition("m".getBytes(UTF_8), 2);
+    }
+
+    @SuppressWarnings("removal") // Older clients send this metadata.
+    private static void commitOffset(
+            KafkaProducer<String, String> producer, String groupId, MigratingApplication application, long offset) {
+        producer.sendOffsetsToTransaction(
+                Map.of(new TopicPartition(application.getJob().getInputTopic(), 0), new OffsetAndMetadata(offset)),
+                new ConsumerGroupMetadata(groupId));
+        producer.commitTransaction();
+    }
+}
