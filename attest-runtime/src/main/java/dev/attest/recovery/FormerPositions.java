@@ -73,4 +73,10 @@ final class FormerPositions {
                         ? " of another or an unknown topic ID"
                         : isFormer(position) ? " of the deleted topic" : "");
     }
+
+    /** Returns the offset of {@code topic} without its marks, or 0 if it has none. */
+    static long getOffset(InputProgress progress, String topic) {
+        InputPosition position = progress.positions().get(topic);
+        return position == null ? 0 : Math.max(0, getOriginalOffset(position));
+    }
 }

@@ -9,10 +9,11 @@ import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Commits other input positions and leaves the state as it is. Skipped input never gets a result. */
+/** Commits other input positions, as far as a {@link PositionPlan} permits them. */
 public final class MoveInput {
     private MoveInput() {}
 
@@ -34,27 +35,30 @@ public final class MoveInput {
         for (int partition : partitions) {
             CommitHeader last = log.findFinalCommit(partition);
             log.requireSchema(partition);
-            InputProgress progress = last == null ? InputProgress.INITIAL : FormerPositions.getProgress(log, last);
-            if (!progress.positions().keySet().containsAll(requested.keySet())) {
+            if (!(last == null ? InputProgress.INITIAL : last.progress())
+                    .positions()
+                    .keySet()
+                    .containsAll(requested.keySet())) {
                 throw new IllegalArgumentException(
                         "task " + partition + " has no position in topic " + String.join(", ", requested.keySet()));
             }
-            InputProgress moved = progress;
-            for (var entry : progress.positions().entrySet()) {
-                String topic = entry.getKey();
-                InputPosition position = entry.getValue();
+            if (last == null) {
+                continue;
+            }
+            // The reseed decides which state the position belongs to.
+            Repin.requireOwnOffsets(log, partition);
+            PositionPlan plan = new PositionPlan(log, partition, last, policy);
+            plan.getProgress().positions().forEach((topic, position) -> {
                 TopicPartition input = new TopicPartition(topic, partition);
                 InputPosition target = findTarget(log, input, position, requested.get(topic), keepsOffsets);
                 if (target != null) {
-                    boolean hasSameOffsets = keepsOffsets && FormerPositions.isUndecided(position);
-                    moved = InputMoves.movePosition(moved, input, target, hasSameOffsets, policy);
+                    plan.moveInput(topic, target, keepsOffsets && FormerPositions.isUndecided(position));
                 } else if (requested.isEmpty()) {
                     unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
                 }
-            }
-            if (last != null) {
-                commitProgress(log, partition, last, acceptGaps(log, partition, moved, requested));
-            }
+            });
+            acceptGaps(log, partition, plan, requested);
+            plan.commitPlan();
         }
         if (!unknown.isEmpty()) {
             throw new IllegalStateException("Kafka cannot tell which records of " + String.join(", ", unknown)
@@ -63,26 +67,24 @@ public final class MoveInput {
     }
 
     /** If a gap has halted the task, permits those up to the input's end, so that the records between them get results. */
-    private static InputProgress acceptGaps(
-            DamagedLog log, int partition, InputProgress progress, Map<String, Long> requested) {
+    private static void acceptGaps(DamagedLog log, int partition, PositionPlan plan, Map<String, Long> requested) {
         ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
-        for (String topic : progress.positions().keySet()) {
+        for (String topic : plan.getProgress().positions().keySet()) {
             TopicPartition input = new TopicPartition(topic, partition);
             if (halt != null && halt.reason().contains(InputGaps.describeGap(input))) {
                 if (!log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2)) {
                     // A commit of format version 1 stores positions only.
                     if (requested.containsKey(topic)) {
-                        return progress;
+                        return;
                     }
                     throw new IllegalStateException(
                             "accepting the gaps in " + input
-                                    + " needs feature level 2 (see 'attest upgrade show'). At level 1, give an offset after the last gap with --partition, --topic and --offset");
+                                    + " needs feature level 2 (see 'attest upgrade show'). At level 1, give an offset after the last gap with --partition, --topic, --offset and --skip-results");
                 }
-                return InputGaps.acceptGaps(
-                        progress, topic, InputProbe.getOffsets(log, input).end());
+                plan.acceptGaps(topic, InputProbe.getOffsets(log, input).end());
             }
         }
-        return progress;
+        return;
     }
 
     private static @Nullable InputPosition findTarget(
@@ -104,8 +106,9 @@ public final class MoveInput {
                 : InputProbe.findFirstUnread(log, input, position);
     }
 
-    /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. */
-    static void commitProgress(DamagedLog log, int partition, CommitHeader last, InputProgress progress) {
+    /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. {@code preparation} precedes the commit. */
+    static void commitProgress(
+            DamagedLog log, int partition, CommitHeader last, InputProgress progress, Runnable preparation) {
         if (progress.attributes().equals(last.progress().attributes())
                 && progress.positions().equals(last.progress().positions())) {
             return;
@@ -114,11 +117,18 @@ public final class MoveInput {
         boolean acceptsGaps = progress.positions().keySet().stream()
                 .anyMatch(topic -> InputGaps.getFirstRequiredOffset(progress, topic)
                         > InputGaps.getFirstRequiredOffset(last.progress(), topic));
+        String replays = progress.positions().keySet().stream()
+                .filter(topic -> InputMoves.getHandover(progress, topic).endOffset()
+                        > FormerPositions.getOffset(progress, topic))
+                .map(topic -> ", and replay " + topic + " without results up to offset "
+                        + InputMoves.getHandover(progress, topic).endOffset())
+                .collect(Collectors.joining());
         log.applyChange(
                 "move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to "
                         + DamagedLog.formatPositions(progress)
-                        + (acceptsGaps ? ", and skip the records that compaction has removed" : ""),
+                        + replays + (acceptsGaps ? ", and skip the records that compaction has removed" : ""),
                 () -> {
+                    preparation.run();
                     try (OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
                         session.commit(List.of(session.createChain(last).createProgressCommit(progress)));

@@ -9,8 +9,10 @@ import dev.attest.store.io.FileSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** What the recovery actions need from their process. One thread calls it, and every method may block. */
 public interface RecoveryEnvironment {
@@ -41,6 +43,13 @@ public interface RecoveryEnvironment {
 
     /** Returns the offsets of {@link Log#publishOffsets}. Each is a position that a task once committed. */
     Map<TopicPartition, Long> readPublishedOffsets();
+
+    /** Returns the job whose results the actions can read, or null. */
+    @Nullable
+    ResultFormat getResultFormat();
+
+    /** Passes an empty directory to {@code action}, and deletes it afterwards. */
+    void useScratchDirectory(Consumer<StateDirectory> action);
 
     void printLine(String line);
 }

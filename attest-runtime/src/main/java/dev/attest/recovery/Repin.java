@@ -4,11 +4,14 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.Identities;
+import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +24,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Accepts the topics as they are now. The identity records change last: until then no worker runs, so an interrupted
@@ -135,9 +139,24 @@ public final class Repin {
     private static Stream<StoreDefinition> streamCommittedStores(DamagedLog log) {
         return IntStream.range(0, log.getSource().getPartitionCount())
                 .boxed()
-                .flatMap(partition -> Stream.ofNullable(
-                        log.getSource().findLastCommit(partition, 0, ChangelogSource.UnreadableRecords.SKIP)))
-                .flatMap(last -> last.record().listStores().stream());
+                .flatMap(partition -> listCommittedStores(log.getSource(), partition).stream());
+    }
+
+    /** An operator's commits of positions name no store. */
+    private static List<StoreDefinition> listCommittedStores(ChangelogSource source, int partition) {
+        OffsetRange range = source.getOffsets(partition);
+        List<StoreDefinition> stores = new ArrayList<>();
+        long startOffset = range.end();
+        for (long span = 16; stores.isEmpty() && startOffset > range.start(); span *= 16) {
+            startOffset = Math.max(range.start(), range.end() - span);
+            source.readCommits(partition, startOffset, 0, ChangelogSource.UnreadableRecords.SKIP, commit -> {
+                if (!commit.record().listStores().isEmpty()) {
+                    stores.clear();
+                    stores.addAll(commit.record().listStores());
+                }
+            });
+        }
+        return stores;
     }
 
     /** Replaces the identity records by one that has the current topics and each store's longest window. */
@@ -193,7 +212,10 @@ public final class Repin {
         InputProgress progress = FormerPositions.markPositions(
                 log, last == null ? InputProgress.INITIAL : last.progress(), formerIds::get, isSameCluster);
         String reason = null;
-        if (formerIds.containsKey(changelog) && !log.getTopicId(changelog).equals(formerIds.get(changelog))) {
+        boolean isRecreated = formerIds.containsKey(changelog)
+                ? !log.getTopicId(changelog).equals(formerIds.get(changelog))
+                : last != null && isMirrored(log, partition, last);
+        if (isRecreated || isHaltedAsMirror(log, partition)) {
             reason = (last == null ? "the changelog was recreated" : MIRRORED_REASON)
                     + ". Reseed the task from a disk, then resume it";
         } else if (progress.positions().values().stream().anyMatch(FormerPositions::isUndecided)) {
@@ -211,7 +233,12 @@ public final class Repin {
         // The task has not run since an earlier repin's halt, so its disks still have the IDs of that one.
         var ids = FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
                 .orElse(formerIds);
-        ControlRecord halt = new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, ids));
+        Set<HaltNote> notes = isRecreated
+                ? EnumSet.of(HaltNote.DIVERGED)
+                : EnumSet.of(HaltNote.DIVERGED, HaltNote.UNVERIFIED, HaltNote.UNTRUNCATED);
+        notes.removeIf(note -> !note.isSet(log, partition));
+        ControlRecord halt =
+                new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, ids) + HaltNote.formatNotes(notes));
         log.applyChange(
                 "halt task " + partition + ": " + reason,
                 () -> log.readBack(log.getControlWriter().append(halt)));
@@ -222,8 +249,32 @@ public final class Repin {
                     log,
                     partition,
                     parent,
-                    FormerPositions.markPositions(log, parent.progress(), formerIds::get, isSameCluster));
+                    FormerPositions.markPositions(log, parent.progress(), formerIds::get, isSameCluster),
+                    () -> {});
         }
+    }
+
+    /** Recognises a mirrored changelog without an identity record. A wrong verdict of true only costs a reseed. */
+    private static boolean isMirrored(DamagedLog log, int partition, CommitHeader last) {
+        Map<String, UUID> ids = last.progress().topicIds();
+        if (!ids.isEmpty()) {
+            return ids.entrySet().stream()
+                    .noneMatch(entry -> log.getTopicId(entry.getKey()).equals(entry.getValue()));
+        }
+        // Format version 1 has no topic IDs. An original's last commit is followed by its transaction marker, which is
+        // no record.
+        long offset = Objects.requireNonNull(
+                        log.getSource().findLastCommit(partition, 0, ChangelogSource.UnreadableRecords.SKIP))
+                .offset();
+        long endOffset = log.getSource().getOffsets(partition).end();
+        return SummaryReader.countRecords(
+                                log,
+                                new TopicPartition(log.getTopics().getChangelog(), partition),
+                                offset,
+                                endOffset,
+                                Integer.MAX_VALUE)
+                        == endOffset - offset
+                || !log.getSource().canRebuild(partition);
     }
 
     /** The level must never decrease. A leader heartbeat of version 2 would outrank every later one of version 1. */
@@ -256,5 +307,29 @@ public final class Repin {
                         .map(log.getWritingLog()::fence)
                         .toList()
                         .forEach(fence -> log.waitForResult("the fence of a session", fence)));
+    }
+
+    /** Returns whether the task's commits are mirrored ones, which can name offsets of the former changelog. */
+    static boolean needsReseed(DamagedLog log, int partition) {
+        return isHaltedAsMirror(log, partition)
+                || log.getControl().getIdentities().stream()
+                        .noneMatch(identity -> Objects.equals(
+                                identity.topics().get(log.getTopics().getChangelog()),
+                                log.getActualIdentity()
+                                        .topics()
+                                        .get(log.getTopics().getChangelog())));
+    }
+
+    private static boolean isHaltedAsMirror(DamagedLog log, int partition) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        return halt != null && halt.reason().startsWith(MIRRORED_REASON) && !HaltNote.RESEEDED.isSet(log, partition);
+    }
+
+    /** A mirrored commit names offsets of the former changelog, at which an owner would truncate this one. */
+    static void requireOwnOffsets(DamagedLog log, int partition) {
+        if (needsReseed(log, partition)) {
+            throw new IllegalStateException(
+                    "the commits of task " + partition + " can name offsets of the former changelog. Reseed it first");
+        }
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
@@ -105,9 +106,30 @@ public final class Reseed {
                             + " is not ahead of " + newer + ". If no disk is, --repeat-results accepts the newest one");
             return;
         }
+        TaskResults task = TaskResults.findResults(log, partition, progress);
+        InputPosition position =
+                task == null ? null : progress.positions().get(task.input().topic());
+        if (task != null
+                && position != null
+                && !FormerPositions.isFormer(position)
+                && !isAtLastCommit
+                && !policy.maySkip()
+                && task.lacksResults(log, progress)) {
+            log.printLine(
+                    "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
+                            + " is ahead of the results, which end at offset " + task.getEndOffset()
+                            + ". Use an older disk, or the log with set-aside. If neither has the task, --skip-results accepts this disk");
+            return;
+        }
+        boolean mayNeedRewind = task != null
+                && position != null
+                && FormerPositions.isUndecided(position)
+                && FormerPositions.getOriginalOffset(position) > task.getEndOffset();
+        boolean isMirror =
+                !content.identity().clusterId().equals(log.getDescription().clusterId());
         log.applyChange(
                 "write the state of task " + partition + " with input " + DamagedLog.formatPositions(progress)
-                        + " to the changelog, and delete the records before it",
+                        + " to the changelog" + (mayNeedRewind ? "" : ", and delete the records before it"),
                 () -> {
                     try (TaskStore store = directory.openTask(content.identity());
                             OperatorSession session = new OperatorSession(log, partition)) {
@@ -119,12 +141,36 @@ public final class Reseed {
                             throw new IllegalStateException(
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
-                        List<CommitRecord> records = new ArrayList<>();
-                        store.exportState(session.createChain(newest), progress, RECORD_BYTES, records::add);
-                        session.commit(records);
-                        session.deleteEarlierRecords();
+                        // The note precedes the commit, so that an interruption cannot leave the new state unchecked.
+                        HaltNote.updateNotes(
+                                log,
+                                partition,
+                                Set.of(isMirror ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
+                                last != null
+                                                && progress.positions()
+                                                        .equals(last.progress().positions())
+                                        ? Set.of()
+                                        : Set.of(HaltNote.MOVED));
+                        commitState(session, store, newest, progress);
+                        if (!mayNeedRewind) {
+                            session.deleteEarlierRecords();
+                        }
+                        HaltNote.updateNotes(
+                                log,
+                                partition,
+                                mayNeedRewind
+                                        ? Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED)
+                                        : Set.of(HaltNote.RESEEDED),
+                                Set.of());
                     }
                 });
+    }
+
+    /** Commits the whole state of {@code store}, which is that at {@code source}, with {@code progress}. */
+    static void commitState(OperatorSession session, TaskStore store, CommitHeader source, InputProgress progress) {
+        List<CommitRecord> records = new ArrayList<>();
+        store.exportState(session.createChain(source), progress, RECORD_BYTES, records::add);
+        session.commit(records);
     }
 
     /** A position without a topic ID belongs to the inputs that were pinned together with its disk's changelog. */

@@ -2,9 +2,9 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,15 +20,18 @@ public final class Resume {
         SortedMap<Integer, CommitHeader> lastCommits = new TreeMap<>();
         partitions.forEach(partition -> Optional.ofNullable(log.findFinalCommit(partition))
                 .ifPresent(last -> lastCommits.put(partition, last)));
-        lastCommits.keySet().forEach(partition -> requireOwnOffsets(log, partition));
+        lastCommits.keySet().forEach(partition -> Repin.requireOwnOffsets(log, partition));
         partitions.forEach(log::requireSchema);
         if (!policy.mayRepeat()) {
             requirePositions(log, partitions, lastCommits);
         }
+        Map<Integer, PositionPlan> plans = new TreeMap<>();
+        lastCommits.forEach((partition, last) -> plans.put(partition, planPositions(log, partition, last, policy)));
         for (int partition : partitions) {
             CommitHeader last = lastCommits.get(partition);
             if (last != null) {
-                MoveInput.commitProgress(log, partition, last, moveFormerPositions(log, partition, last, policy));
+                Objects.requireNonNull(plans.get(partition)).commitPlan();
+                deleteMirroredCommits(log, partition, last);
             }
             ControlRecord halt = log.getControl().getTask(partition).halt();
             if (halt != null) {
@@ -39,28 +42,28 @@ public final class Resume {
         }
     }
 
-    private static InputProgress moveFormerPositions(
-            DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
-        InputProgress progress = FormerPositions.getProgress(log, last);
-        InputProgress moved = progress;
-        for (var entry : progress.positions().entrySet()) {
-            if (FormerPositions.isFormer(entry.getValue())) {
-                TopicPartition input = new TopicPartition(entry.getKey(), partition);
-                moved = InputMoves.movePosition(moved, input, InputProbe.getStart(log, input), false, policy);
+    private static PositionPlan planPositions(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
+        PositionPlan plan = new PositionPlan(log, partition, last, policy);
+        plan.getProgress().positions().forEach((topic, position) -> {
+            if (FormerPositions.isFormer(position)) {
+                plan.moveInput(topic, InputProbe.getStart(log, new TopicPartition(topic, partition)), false);
             }
-        }
-        return moved;
+        });
+        plan.alignResults();
+        return plan;
     }
 
-    /** A mirrored commit names offsets of the former changelog, at which an owner would truncate this one. */
-    private static void requireOwnOffsets(DamagedLog log, int partition) {
-        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
-        // A reseed deletes the records before its own, of which its barrier is one.
-        if (halt != null
-                && halt.reason().startsWith(Repin.MIRRORED_REASON)
-                && log.getSource().getOffsets(partition).start() == 0) {
-            throw new IllegalStateException(
-                    "the commits of task " + partition + " can name offsets of the former changelog. Reseed it first");
+    /** A worker could not decode the mirrored commits. */
+    private static void deleteMirroredCommits(DamagedLog log, int partition, CommitHeader last) {
+        if (HaltNote.UNTRUNCATED.isSet(log, partition)) {
+            TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
+            log.applyChange(
+                    "delete the mirrored commits of task " + partition,
+                    () -> log.waitForResult(
+                            "the truncation of " + changelog,
+                            log.getWritingLog()
+                                    .deleteRecords(
+                                            changelog, last.rebuildStart().offset())));
         }
     }
 

@@ -1,7 +1,9 @@
 package dev.attest.recovery;
 
-import dev.attest.store.Evidence;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectory;
+import dev.attest.store.TaskReport;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.store.io.FileSystem;
 import dev.attest.task.Verdict;
@@ -10,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Moves copies that contradict the log out of a worker's way, so that it rebuilds them. Deletes nothing. */
 public final class SetAside {
@@ -30,12 +33,13 @@ public final class SetAside {
                 if (verdict.kind() != Verdict.Kind.HALT) {
                     continue;
                 }
-                if (mayRepeatResults || isReplaceable(log, inspector, partition)) {
+                if (mayRepeatResults || isReplaceable(log, partition)) {
                     Path copy = path.resolve(Integer.toString(partition));
                     Path target = targetDirectory.resolve(copy.getFileName());
-                    log.applyChange(
-                            "move " + copy + " to " + target + ", because " + verdict.reason(),
-                            () -> moveDirectory(environment.getFileSystem(), path, copy, target));
+                    log.applyChange("move " + copy + " to " + target + ", because " + verdict.reason(), () -> {
+                        recordLostCommits(log, inspector, partition);
+                        moveDirectory(environment.getFileSystem(), path, copy, target);
+                    });
                 } else {
                     log.printLine("Task " + partition
                             + ": kept, because the log cannot rebuild it. Reseed it first, or pass --repeat-results");
@@ -44,19 +48,33 @@ public final class SetAside {
         }
     }
 
-    /** A copy of another changelog can be the task's last one only while the task is halted for it. */
-    private static boolean isReplaceable(DamagedLog log, TaskInspector inspector, int partition) {
-        boolean isUnrelated = log.getControl().getTask(partition).halt() == null
-                && Repin.listLogChanges(log).isEmpty()
-                && (partition >= log.getSource().getPartitionCount()
-                        || inspector
-                                        .verifyTask(log.getSource().getIdentity(partition))
-                                        .evidence()
-                                        .kind()
-                                == Evidence.Kind.FOREIGN);
-        return isUnrelated
-                || (partition < log.getSource().getPartitionCount()
-                        && log.getSource().canRebuild(partition));
+    /** A foreign copy can be the last one of a mirrored task, or of one that has lost its changelog and not run since. */
+    private static boolean isReplaceable(DamagedLog log, int partition) {
+        if (partition >= log.getSource().getPartitionCount()) {
+            return Repin.listLogChanges(log).isEmpty();
+        }
+        // The search for the last commit could fail on the mirrored commits that a reseed has kept.
+        return HaltNote.UNTRUNCATED.isSet(log, partition)
+                || (!Repin.needsReseed(log, partition) && log.getSource().canRebuild(partition));
+    }
+
+    /** The halt can name another cause, so the copy can be the only evidence that commits were lost. */
+    private static void recordLostCommits(DamagedLog log, TaskInspector inspector, int partition) {
+        TaskReport.Content content = inspector.inspectTask(partition).content();
+        if (content == null
+                || partition >= log.getSource().getPartitionCount()
+                || !content.identity().equals(log.getSource().getIdentity(partition))
+                || HaltNote.DIVERGED.isSet(log, partition)) {
+            return;
+        }
+        CommitHeader last = log.findLastCommit(partition);
+        InputProgress disk = content.commit().header().progress();
+        if (last == null
+                || disk.positions().keySet().stream()
+                        .anyMatch(topic -> FormerPositions.getOffset(disk, topic)
+                                > FormerPositions.getOffset(last.progress(), topic))) {
+            HaltNote.updateNotes(log, partition, Set.of(HaltNote.DIVERGED), Set.of(HaltNote.MOVED));
+        }
     }
 
     /** The target's parents are durable first, so that a power loss leaves the copy under one of its two names. */

@@ -3,6 +3,7 @@ package dev.attest.testkit;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.recovery.RecoveryEnvironment;
+import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
 import dev.attest.store.StateDirectory;
@@ -10,8 +11,10 @@ import dev.attest.store.io.FileSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Runs those recovery actions on a {@link Deployment} that need neither a disk nor stopped workers. */
 record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
@@ -70,6 +73,16 @@ record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
 
     @Override
     public List<String> listTransactionalIds() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public @Nullable ResultFormat getResultFormat() {
+        return null;
+    }
+
+    @Override
+    public void useScratchDirectory(Consumer<StateDirectory> action) {
         throw new UnsupportedOperationException();
     }
 }

@@ -8,7 +8,10 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.payments.PaymentResults;
+import dev.attest.payments.Payments;
 import dev.attest.recovery.RecoveryEnvironment;
+import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
 import dev.attest.store.StateDirectories;
@@ -16,17 +19,22 @@ import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.io.LocalFileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 
 /** Runs the recovery actions on a Kafka cluster and the local file system. */
 final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
@@ -117,5 +125,28 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
     @Override
     public void printLine(String line) {
         System.out.println(line);
+    }
+
+    @Override
+    public ResultFormat getResultFormat() {
+        return new ResultFormat(
+                PaymentResults.STORE_NAMES,
+                Payments.IMPORTS,
+                PaymentResults.RESULT_PATTERN,
+                PaymentResults::parsePaymentId);
+    }
+
+    @Override
+    public void useScratchDirectory(Consumer<StateDirectory> action) {
+        try {
+            Path path = Files.createTempDirectory("attest-recover-");
+            try (StateDirectory directory = lockDirectory(path)) {
+                action.accept(directory);
+            } finally {
+                Utils.delete(path.toFile());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

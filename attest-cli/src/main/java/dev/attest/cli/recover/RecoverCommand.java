@@ -65,8 +65,18 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--repeat-results",
             description = "Permits resume without a commit or an input position, reseed from a disk that is behind,"
-                    + " and set-aside of a copy that the log cannot rebuild.")
+                    + " set-aside of a copy that the log cannot rebuild, and a position or state behind the results.")
     boolean mayRepeatResults;
+
+    @Option(
+            names = "--skip-results",
+            description = "Permits an action after which retained input stays without results.")
+    boolean maySkipResults;
+
+    @Option(
+            names = "--results-match",
+            description = "States that the results end at each task's position, where the action cannot tell.")
+    boolean isMatchConfirmed;
 
     @Option(
             names = "--keep-offsets",
@@ -96,7 +106,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 return records.applyAction(action, partitions, named, deadLetterTopic) ? Main.SUCCESS : Main.FAILURE;
             }
         }
-        ResultPolicy policy = new ResultPolicy(mayRepeatResults, false, false);
+        ResultPolicy policy = new ResultPolicy(mayRepeatResults, maySkipResults, isMatchConfirmed);
         try (DamagedLog log = new DamagedLog(new KafkaRecoveryEnvironment(connection), isDryRun)) {
             switch (action) {
                 case "" -> {

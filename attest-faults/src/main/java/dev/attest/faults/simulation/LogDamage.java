@@ -1,10 +1,13 @@
 package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
+import dev.attest.payments.PaymentResults;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.InputPosition;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
@@ -13,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -152,6 +156,27 @@ enum LogDamage {
                                         .start()
                                 == 0)) {
             history.loseCommits(partition, (int) keptCount);
+            if (environment.workload() instanceof PaymentsWorkload) {
+                truncateResults(environment, partition, kept);
+            }
+        }
+    }
+
+    /** Removes the results after {@code kept} from the output, where {@code attest recover} would find them. */
+    private static void truncateResults(Environment environment, int partition, CommitPoint kept) {
+        InputPosition position = kept.header()
+                .progress()
+                .positions()
+                .get(environment.listExternalInputs().get(0));
+        SimulatedPartition output =
+                environment.getPartition(environment.getTopics().outputs().get(0), partition);
+        for (var result : output.readCommitted(0)) {
+            Matcher matcher = PaymentResults.RESULT_PATTERN.matcher(new String(result.value(), StandardCharsets.UTF_8));
+            if (position == null
+                    || (matcher.matches() && Long.parseLong(matcher.group("offset")) >= position.offset())) {
+                output.loseTail(result.offset());
+                return;
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -121,12 +122,12 @@ record Operator(Environment environment, Fleet fleet, History history) {
         List<Integer> halted = log.selectHalted(List.of());
         switch (action) {
             case REPIN -> Repin.replaceIdentity(log);
-            case RESEED -> Reseed.writeCopies(log, halted, StateDisk.DIRECTORY, ResultPolicy.EXACT);
+            case RESEED -> Reseed.writeCopies(log, halted, StateDisk.DIRECTORY, getPolicy());
             case SET_ASIDE -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false);
             case MOVE_INPUT, KEEP_OFFSETS ->
-                MoveInput.movePositions(log, halted, Map.of(), action == Action.KEEP_OFFSETS, ResultPolicy.EXACT);
+                MoveInput.movePositions(log, halted, Map.of(), action == Action.KEEP_OFFSETS, getPolicy());
             case SET_OFFSETS -> halted.forEach(partition -> setOffsets(log, partition));
-            case RESUME -> Resume.clearHalts(log, halted, ResultPolicy.EXACT);
+            case RESUME -> Resume.clearHalts(log, halted, getPolicy());
         }
     }
 
@@ -139,7 +140,12 @@ record Operator(Environment environment, Fleet fleet, History history) {
                     List.of(partition),
                     Map.of(topic, history.getFirstUnprocessed(topic, partition)),
                     false,
-                    ResultPolicy.EXACT);
+                    getPolicy());
         }
+    }
+
+    /** The commands read the results of the payments job themselves. */
+    private ResultPolicy getPolicy() {
+        return new ResultPolicy(false, false, !(environment.workload() instanceof PaymentsWorkload));
     }
 }

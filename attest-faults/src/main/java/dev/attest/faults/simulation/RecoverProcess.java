@@ -6,8 +6,11 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.payments.PaymentResults;
+import dev.attest.payments.Payments;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.RecoveryEnvironment;
+import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
 import dev.attest.store.StateDirectories;
@@ -161,5 +164,26 @@ final class RecoverProcess implements RecoveryEnvironment {
     @Override
     public void printLine(String line) {
         environment.recorder().note("lines printed by recover", line);
+    }
+
+    @Override
+    public ResultFormat getResultFormat() {
+        return new ResultFormat(
+                PaymentResults.STORE_NAMES,
+                Payments.IMPORTS,
+                PaymentResults.RESULT_PATTERN,
+                PaymentResults::parsePaymentId);
+    }
+
+    @Override
+    public void useScratchDirectory(Consumer<StateDirectory> action) {
+        try (StateDirectory directory = StateDirectories.open(
+                StateDisk.createEmpty(0).device().mount(),
+                StateDisk.DIRECTORY,
+                environment.scenario().storeOptions(),
+                Runnable::run,
+                getRandom())) {
+            action.accept(directory);
+        }
     }
 }

@@ -194,7 +194,11 @@ class InputRecoveryIT {
                     .contains("another or an unknown topic ID");
             assertThat(job.runCommand("recover", "move-input").requireExitCode(1))
                     .contains("last at 1000", "--offset");
-            job.runCommand("recover", "move-input", "--partition=0", "--topic=" + job.getInputTopic(), "--offset=800")
+            String topic = "--topic=" + job.getInputTopic();
+            assertThat(job.runCommand("recover", "move-input", "--partition=0", topic, "--offset=800")
+                            .requireExitCode(1))
+                    .contains("lacks the output", "--results-match");
+            job.runCommand("recover", "move-input", "--partition=0", topic, "--offset=800", "--results-match")
                     .requireExitCode(0);
             job.runCommand("recover", "resume").requireExitCode(0);
             worker.start();

@@ -217,13 +217,18 @@ class RecoveryActionsTest extends RecoveryTestBase {
         assertThat(countResultsOfOneMoreInput()).isOne();
         producer.appendToAll();
         runFor(1_000);
-        producer.appendToAll();
+        byte[] last;
+        // Every 64th commit has flag 4 and carries its schema.
+        do {
+            producer.appendToAll();
+            runFor(1_000);
+            last = changelog.readCommitted(sessionStart).stream()
+                    .filter(record -> record.key() == null && record.value() != null)
+                    .reduce((earlier, later) -> later)
+                    .orElseThrow()
+                    .value();
+        } while ((last[3] & 4) != 0);
         stopWorker();
-        byte[] last = changelog.readCommitted(sessionStart).stream()
-                .filter(record -> record.key() == null && record.value() != null)
-                .reduce((earlier, later) -> later)
-                .orElseThrow()
-                .value();
         changelog.loseTail(sessionStart);
         // A part begins with the format version, its index and the count of remaining parts.
         byte[] firstPart = {last[0], 0, 1, last[3]};
@@ -254,7 +259,11 @@ class RecoveryActionsTest extends RecoveryTestBase {
                 .filter(record -> record.key() != null)
                 .findFirst()
                 .orElseThrow();
-        byte[] lastCommit = records.get(records.size() - 1).value();
+        byte[] lastCommit = records.stream()
+                .filter(record -> record.key() == null && record.value() != null)
+                .reduce((earlier, later) -> later)
+                .orElseThrow()
+                .value();
         long schemaOffset = catchThrowableOfType(
                         MissingSchemaException.class,
                         () -> new CommitRecordDecoder().addPart(0, new ByteReader(lastCommit, 0, lastCommit.length)))

@@ -1,0 +1,295 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.attest.execution.HandoverState;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.ProducerRecords;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Diagnosis;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The changelog, the output and the input end at different positions. The payments model checks every result. */
+class ResultAlignmentTest extends RecoveryTestBase {
+    private static final String OUTPUT = "totals";
+
+    /** Every committed payment of each incarnation of the input, by its index. */
+    private final SortedMap<Integer, ConsumerRecord<byte[], byte[]>> payments = new TreeMap<>();
+
+    @ParameterizedTest
+    @CsvSource({"40,70,false", "40,70,true", "40,100,false", "40,100,true", "70,40,false", "70,40,true"})
+    void lostCommitsLeaveOneResultForEachInput(int changelogPercent, int outputPercent, boolean reseeds) {
+        loseTail(getChangelog(), changelogPercent);
+        loseTail(OUTPUT, outputPercent);
+        machine.setEnabled(true);
+        stopWorker();
+
+        if (reseeds) {
+            runAction(RecoveryTestBase::reseedTask);
+        }
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        runAndCheckResults();
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void laggingMirrorSurvivesCommandsOutOfOrderAndCrashes(int seed) {
+        Random random = new Random(seed);
+        if (seed % 2 == 0) {
+            commitHandover(new HandoverState(
+                    0, readDiskCommit().progress().positions().get(input).offset() / 4, true));
+        }
+        mirrorTopics(seed % 3 == 0 ? 100 : random.nextInt(60, 100), seed % 4 == 1 ? 100 : random.nextInt(50, 100), 100);
+        int offset = readTopic(OUTPUT).size();
+        StateDisk disk = seed < 6 ? olderDisk : machine.getDisk();
+        List<Consumer<DamagedLog>> steps = List.of(
+                Repin::replaceIdentity,
+                RecoveryTestBase::reseedTask,
+                RecoveryTestBase::setCopiesAside,
+                moveInput(offset));
+
+        for (int step = 0; step < steps.size(); step++) {
+            List<Consumer<DamagedLog>> others = new ArrayList<>(steps);
+            others.addAll(List.of(RecoveryTestBase::resumeTask, moveInput(1)));
+            for (int count = 0; count < 2; count++) {
+                Consumer<DamagedLog> other = others.get(random.nextInt(others.size()));
+                var unused = catchThrowableOfType(IllegalStateException.class, () -> runWithCrashes(disk, other));
+            }
+            runWithCrashes(disk, steps.get(step));
+        }
+        runAction(RecoveryTestBase::setCopiesAside);
+        runWithCrashes(disk, RecoveryTestBase::resumeTask);
+
+        runAndCheckResults();
+    }
+
+    @Test
+    void mirrorRefusesOffsetsThatSkipOrRepeatResults() {
+        mirrorAndReseed(machine.getDisk(), 100, 80, 100);
+        int offset = readTopic(OUTPUT).size();
+
+        assertThatThrownBy(() -> runAction(moveInput(offset + 1))).hasMessageContaining("have no results");
+        assertThatThrownBy(() -> runAction(moveInput(offset - 1))).hasMessageContaining("is already in the state");
+    }
+
+    @Test
+    void mirrorRefusesToKeepOffsetsThatHaveChanged() {
+        mirrorAndReseed(olderDisk, 10, 50, 100);
+
+        assertThatThrownBy(() ->
+                        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), true, ResultPolicy.EXACT)))
+                .hasMessageContaining("have changed");
+    }
+
+    @Test
+    void mirrorWhoseInputLacksPaymentsWithResultsNeedsAStateThatHasThem() {
+        mirrorAndReseed(olderDisk, 10, 100, 90);
+        Consumer<DamagedLog> move = moveInput(readTopic(input).size());
+
+        assertThatThrownBy(() -> runAction(move)).hasMessageContaining("Reseed from a newer disk");
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(move);
+        runAction(RecoveryTestBase::resumeTask);
+        runAndCheckResults();
+    }
+
+    @Test
+    void trailingOutputWithoutAnEarlierStateNeedsAcceptance() {
+        mirrorAndReseed(machine.getDisk(), 0, 80, 100);
+        long inputEnd = readTopic(input).size();
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(OUTPUT).size())))
+                .hasMessageContaining("cannot rebuild an earlier state");
+
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false, SKIP));
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void moveWithinAnIntactInputNeedsAcceptance() {
+        producer.appendToAll();
+        publishHalt();
+
+        assertThatThrownBy(() -> runAction(moveInput(0))).hasMessageContaining("--repeat-results");
+        assertThatThrownBy(() -> runAction(moveInput(
+                        environment.getPartition(input, 0).getOffsets().end())))
+                .hasMessageContaining("--skip-results");
+    }
+
+    @Test
+    void lostCommitsWithoutReadableResultsNeedConfirmation() {
+        loseTail(getChangelog(), 50);
+        SimulatedPartition output = environment.getPartition(OUTPUT, 0);
+        output.deleteBefore(output.getOffsets().end());
+        machine.setEnabled(true);
+        stopWorker();
+        runAction(RecoveryTestBase::reseedTask);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("--results-match");
+
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, new ResultPolicy(false, false, true)));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void mirrorWithoutTheControlTopicKeepsTheDiskUntilItIsReseeded() {
+        mirrorTopics(100, 100, 100);
+        environment.getTopics().managed().forEach(this::recreateTopic);
+        recreateTopic(environment.getTopics().getControl().topic());
+        List<Path> files = machine.getDisk().device().listFiles();
+
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::setCopiesAside);
+        assertThat(machine.getDisk().device().listFiles()).isEqualTo(files);
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("Reseed it first");
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(moveInput(readTopic(OUTPUT).size()));
+        runAction(RecoveryTestBase::resumeTask);
+        runAndCheckResults();
+    }
+
+    private String getChangelog() {
+        return environment.getTopics().getChangelog();
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> readTopic(String topic) {
+        return environment.getPartition(topic, 0).readCommitted(0);
+    }
+
+    private Consumer<DamagedLog> moveInput(long offset) {
+        return log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, offset), false, ResultPolicy.EXACT);
+    }
+
+    /** As the command does, it leaves a task alone that has been resumed. */
+    private void runWithCrashes(StateDisk disk, Consumer<DamagedLog> action) {
+        RecoverProcess process;
+        do {
+            process = new RecoverProcess(environment, fleet, history, disk);
+            if (scheduler.drawChance(0.7)) {
+                process.scheduleCrash();
+            }
+        } while (!process.runAction(log -> {
+            if (Diagnosis.printFindings(log)) {
+                action.accept(log);
+            }
+        }));
+    }
+
+    /** Cuts after a transaction marker. */
+    private void loseTail(String topic, int keptPercent) {
+        var records = readTopic(topic);
+        IntStream.range(records.size() * keptPercent / 100, records.size())
+                .filter(index ->
+                        records.get(index).offset() > records.get(index - 1).offset() + 1)
+                .findFirst()
+                .ifPresent(index -> environment
+                        .getPartition(topic, 0)
+                        .loseTail(records.get(index).offset()));
+    }
+
+    private void mirrorAndReseed(StateDisk disk, int changelogPercent, int outputPercent, int inputPercent) {
+        mirrorTopics(changelogPercent, outputPercent, inputPercent);
+        runAction(Repin::replaceIdentity);
+        runAction(disk, RecoveryTestBase::reseedTask);
+    }
+
+    /** The copies have lower offsets, because they lack markers and aborted records. */
+    private void mirrorTopics(int changelogPercent, int outputPercent, int inputPercent) {
+        collectPayments();
+        environment.cluster().setClusterId("mirror");
+        mirrorTopic(getChangelog(), changelogPercent);
+        mirrorTopic(OUTPUT, outputPercent);
+        mirrorTopic(input, inputPercent);
+    }
+
+    private void mirrorTopic(String topic, int percent) {
+        var records = readTopic(topic);
+        recreateTopic(topic);
+        records.subList(0, records.size() * percent / 100)
+                .forEach(record -> environment
+                        .cluster()
+                        .append(ProducerRecords.createRecord(
+                                topic,
+                                0,
+                                record.timestamp(),
+                                record.key(),
+                                record.value(),
+                                List.of(record.headers().toArray()))));
+    }
+
+    private void collectPayments() {
+        readTopic(input).forEach(record -> payments.put(getIndex(record), record));
+    }
+
+    private static int getIndex(ConsumerRecord<byte[], byte[]> record) {
+        return Integer.parseInt(new String(record.headers().lastHeader("index").value(), StandardCharsets.UTF_8));
+    }
+
+    private void runAndCheckResults() {
+        machine.setEnabled(true);
+        producer.start(300);
+        runFor(5_000);
+        producer.stop();
+        runFor(30_000);
+        collectPayments();
+        var results = readTopic(OUTPUT);
+        assertThat(results.stream().map(ResultAlignmentTest::getIndex).toList())
+                .isEqualTo(List.copyOf(payments.keySet()));
+        var inputs = results.stream()
+                .map(result -> {
+                    var payment = payments.get(getIndex(result));
+                    long offset =
+                            Long.parseLong(new String(result.value(), StandardCharsets.UTF_8).replaceAll(".*:|}", ""));
+                    return new ConsumerRecord<>(
+                            input,
+                            0,
+                            offset,
+                            payment.timestamp(),
+                            payment.timestampType(),
+                            0,
+                            0,
+                            payment.key(),
+                            payment.value(),
+                            payment.headers(),
+                            Optional.empty());
+                })
+                .toList();
+        environment.workload().createModel(0).applyCommit(new TreeMap<>(Map.of(input, inputs)), results);
+    }
+}

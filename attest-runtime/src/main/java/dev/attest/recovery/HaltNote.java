@@ -1,0 +1,60 @@
+package dev.attest.recovery;
+
+import dev.attest.control.ControlRecord;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What one action tells the later ones. A note is part of the halt's reason, so it ends with that halt, at every feature level. */
+enum HaltNote {
+    /** The state is not known to be that of the task's last commit. */
+    UNVERIFIED("state replaced"),
+    /** A reseed is complete, so the commits name offsets of this changelog. */
+    RESEEDED("reseeded"),
+    /** There is evidence of lost commits, or the topics are mirrors, which lag independently. */
+    DIVERGED("state and results can differ"),
+    /** A position was moved after the comparison with the results, whose offsets no longer apply. */
+    MOVED("input moved"),
+    /** A reseed has left the mirrored commits for a {@link Rewind}. The resume deletes them. */
+    UNTRUNCATED("mirrored commits kept");
+
+    /** Parts of the reasons with which workers report lost commits. */
+    private static final List<String> LOSS_PHRASES =
+            List.of("the disk is ahead of the log", "the disk holds ", "has lost commit");
+
+    private final String text;
+
+    HaltNote(String label) {
+        text = " [" + label + "]";
+    }
+
+    boolean isSet(DamagedLog log, int partition) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        return halt != null
+                && (halt.reason().contains(text)
+                        || (this == DIVERGED && LOSS_PHRASES.stream().anyMatch(halt.reason()::contains)));
+    }
+
+    static String formatNotes(Set<HaltNote> notes) {
+        return notes.stream().map(note -> note.text).collect(Collectors.joining());
+    }
+
+    /** Does nothing unless the task is halted. Call it within {@link DamagedLog#applyChange}. */
+    static void updateNotes(DamagedLog log, int partition, Set<HaltNote> added, Set<HaltNote> removed) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        if (halt == null) {
+            return;
+        }
+        String reason = halt.reason();
+        for (HaltNote note : values()) {
+            if (removed.contains(note)) {
+                reason = reason.replace(note.text, "");
+            } else if (added.contains(note) && !reason.contains(note.text)) {
+                reason = reason.concat(note.text);
+            }
+        }
+        if (!reason.equals(halt.reason())) {
+            log.readBack(log.getControlWriter().append(new ControlRecord.Halt(partition, reason)));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.attest.recovery;
+
+import dev.attest.log.OffsetRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Locates an operator's offset in a task's results by the content of the records, since a mirror has other offsets. */
+final class MirrorAlignment {
+    /** The input records before the offset that must have consecutive results. */
+    private static final int CONTEXT_RECORD_COUNT = 32;
+
+    /** Bounds the search, and so the lag of the input behind the results that it accepts. */
+    private static final int MAX_LATER_RESULT_COUNT = 1_000_000;
+
+    private final TaskResults task;
+    private final long offset;
+    private final boolean comparesTimestamps;
+    private final SummaryReader.Tail earlierInputs;
+    private final @Nullable RecordSummary nextInput;
+
+    /** The number of results after that of the record before the offset, or -1 if it has none. */
+    private final int laterResultCount;
+
+    MirrorAlignment(TaskResults task, long offset, boolean comparesTimestamps) {
+        this.task = task;
+        this.offset = offset;
+        this.comparesTimestamps = comparesTimestamps;
+        earlierInputs = task.inputs().openTail(offset);
+        nextInput = task.inputs().readRecords(offset, Long.MAX_VALUE, 1).stream()
+                .findFirst()
+                .orElse(null);
+        laterResultCount = countLaterResults();
+    }
+
+    private int countLaterResults() {
+        boolean isAtStart = earlierInputs.findRecord(0) == null;
+        for (int index = 0; index < MAX_LATER_RESULT_COUNT && task.results().findRecord(index) != null; index++) {
+            if (isAtStart ? isResultOfNextInput(index) : matchesEarlierInputs(index)) {
+                return isAtStart ? index + 1 : index;
+            }
+        }
+        return isAtStart ? 0 : -1;
+    }
+
+    private boolean isResultOfNextInput(int resultIndex) {
+        return nextInput != null && task.results().getRecord(resultIndex).isResultOf(nextInput, comparesTimestamps);
+    }
+
+    private boolean matchesEarlierInputs(int resultIndex) {
+        long laterOffset = Long.MAX_VALUE;
+        for (int index = 0; index < CONTEXT_RECORD_COUNT; index++) {
+            RecordSummary input = earlierInputs.findRecord(index);
+            RecordSummary result = task.results().findRecord(resultIndex + index);
+            if (input == null || result == null || result.inputOffset() >= laterOffset) {
+                break;
+            }
+            if (!result.isResultOf(input, comparesTimestamps)) {
+                return false;
+            }
+            laterOffset = result.inputOffset();
+        }
+        return true;
+    }
+
+    /** Returns whether the records just before the offset lack results. */
+    boolean skipsInput() {
+        return laterResultCount < 0;
+    }
+
+    /** Returns whether the record at the offset has a result that is not among the last {@code replayCount}. */
+    boolean repeatsInput(int replayCount) {
+        return laterResultCount > replayCount && isResultOfNextInput(laterResultCount - 1);
+    }
+
+    /** Returns whether the results end at the offset, and the input does not. */
+    boolean hasInputAfterResults() {
+        return laterResultCount == 0 && nextInput != null;
+    }
+
+    /** Returns the offsets of the inputs of the last {@code count} results, at least 1, or null if they cannot be replayed. */
+    @Nullable
+    OffsetRange findReplayRange(int count) {
+        long startOffset = offset;
+        if (count > laterResultCount) {
+            RecordSummary first = earlierInputs.findRecord(count - laterResultCount - 1);
+            if (first == null) {
+                return null;
+            }
+            startOffset = first.inputOffset();
+        }
+        List<RecordSummary> records = task.inputs().readRecords(startOffset, Long.MAX_VALUE, count);
+        return task.canReplay(records, count, comparesTimestamps)
+                ? new OffsetRange(
+                        startOffset, Math.max(offset, records.get(count - 1).inputOffset() + 1))
+                : null;
+    }
+}

@@ -1,0 +1,269 @@
+package dev.attest.recovery;
+
+import dev.attest.execution.HandoverState;
+import dev.attest.log.InputGaps;
+import dev.attest.log.OffsetRange;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans where a halted task continues, so that its state and its results cover the same input. Input that has results but is
+ * not in the state is replayed without results. State that is ahead of the results is {@linkplain Rewind rewound}. If neither
+ * is possible, a method throws {@link IllegalStateException} unless the {@link ResultPolicy} accepts the outcome.
+ */
+final class PositionPlan {
+    private final DamagedLog log;
+    private final int partition;
+    private final CommitHeader last;
+    private final ResultPolicy policy;
+    private final boolean hasDiverged;
+    private final boolean isUncertain;
+    private final boolean wasMoved;
+    private InputProgress progress;
+    private boolean isMoved;
+    private @Nullable Rewind rewind;
+
+    PositionPlan(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
+        this.log = log;
+        this.partition = partition;
+        this.last = last;
+        this.policy = policy;
+        progress = FormerPositions.getProgress(log, last);
+        hasDiverged = HaltNote.DIVERGED.isSet(log, partition)
+                || !log.findLaterPublishedOffsets(partition, progress).isEmpty();
+        isUncertain = hasDiverged || HaltNote.UNVERIFIED.isSet(log, partition);
+        wasMoved = HaltNote.MOVED.isSet(log, partition);
+    }
+
+    InputProgress getProgress() {
+        return progress;
+    }
+
+    /** Moves {@code topic} to {@code target}. {@code keepsOffsets} states that it has the offsets of the former topic. */
+    void moveInput(String topic, InputPosition target, boolean keepsOffsets) {
+        InputPosition position = Objects.requireNonNull(progress.positions().get(topic));
+        if (target.equals(position)) {
+            return;
+        }
+        TopicPartition input = new TopicPartition(topic, partition);
+        boolean isFormer = FormerPositions.isFormer(position);
+        TaskResults task = isFormer || isUncertain ? findResults() : null;
+        if (task != null && !task.input().equals(input)) {
+            task = null;
+        } else {
+            isMoved = true;
+        }
+        if (task != null && isFormer && !keepsOffsets) {
+            moveToOtherTopic(task, position, target);
+            return;
+        }
+        if (task != null && isUncertain && (isFormer || !wasMoved)) {
+            requireAcceptance(
+                    !isFormer || task.hasOffsetOfLastResult() || policy.isMatchConfirmed(),
+                    "the offsets of " + topic + " have changed: offset " + (task.getEndOffset() - 1)
+                            + " does not hold the record of the last result. Give the first record without a result with --offset");
+            alignOffsets(task);
+        }
+        long offset = FormerPositions.getOffset(progress, topic);
+        if ((task != null && rewind != null)
+                || (target.offset() > offset
+                        && target.offset()
+                                <= InputMoves.getHandover(progress, topic).endOffset()
+                        && offset >= InputProbe.getOffsets(log, input).start())) {
+            // The task reaches the target by itself, and the offsets of its results still apply.
+            isMoved = false;
+            return;
+        }
+        if (!isFormer) {
+            requireFirstUnread(input, target.offset());
+        }
+        progress = InputMoves.movePosition(progress, input, target, keepsOffsets, policy);
+    }
+
+    void acceptGaps(String topic, long endOffset) {
+        progress = InputGaps.acceptGaps(progress, topic, endOffset);
+    }
+
+    /** Compares the results with the state, unless a move has done so. */
+    void alignResults() {
+        TaskResults task = isUncertain && !wasMoved && !isMoved ? findResults() : null;
+        if (task != null) {
+            alignOffsets(task);
+        }
+    }
+
+    private @Nullable TaskResults findResults() {
+        TaskResults task = TaskResults.findResults(log, partition, progress);
+        if (task == null && hasDiverged && !wasMoved) {
+            requireAcceptance(
+                    !policy.equals(ResultPolicy.EXACT),
+                    "its results can end at another position than its state, " + DamagedLog.formatPositions(progress)
+                            + ", and the output does not tell. Compare them, and pass --results-match if they agree. Otherwise pass"
+                            + " --repeat-results or --skip-results");
+        }
+        return task;
+    }
+
+    private void requireFirstUnread(TopicPartition input, long offset) {
+        InputPosition unread = InputProbe.findFirstUnread(
+                log, input, Objects.requireNonNull(progress.positions().get(input.topic())));
+        if (unread == null) {
+            return;
+        }
+        String finding =
+                "its first unread record in " + input.topic() + " is at offset " + unread.offset() + ", not " + offset;
+        if (SummaryReader.hasRecords(log, input, offset, unread.offset())) {
+            requireAcceptance(
+                    policy.mayRepeat(), finding + ". Pass --repeat-results to process the records in between again");
+        } else if (SummaryReader.hasRecords(log, input, unread.offset(), offset)) {
+            requireAcceptance(policy.maySkip(), finding + ". Pass --skip-results to leave out the records in between");
+        }
+    }
+
+    /** Handles an input that has the offsets which the state and the results name. */
+    private void alignOffsets(TaskResults task) {
+        String topic = task.input().topic();
+        long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
+        long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
+        if (!policy.maySkip() && task.lacksResults(log, progress)) {
+            long offset = planRewind(task, resultsEnd, "");
+            requireAcceptance(
+                    offset >= task.inputs().getStartOffset(),
+                    "results are missing from offset " + resultsEnd + " of " + topic + ", which no longer has offset "
+                            + offset + " to compute them. Pass --skip-results to continue without them");
+            setPosition(topic, offset);
+        }
+        long offset = FormerPositions.getOffset(progress, topic);
+        long startOffset = Math.max(offset, handoverEnd);
+        if (startOffset < resultsEnd) {
+            var records = task.inputs().readRecords(startOffset, resultsEnd, Integer.MAX_VALUE);
+            boolean canReplay = task.canReplay(records, task.countResultsFrom(startOffset), false);
+            planReplay(task, offset, canReplay ? new OffsetRange(offset, resultsEnd) : null);
+        }
+    }
+
+    private void moveToOtherTopic(TaskResults task, InputPosition position, InputPosition target) {
+        String topic = task.input().topic();
+        long offset = FormerPositions.getOriginalOffset(position);
+        long resultsEnd = Math.max(InputMoves.getHandover(progress, topic).endOffset(), task.getEndOffset());
+        int replayCount = isUncertain ? task.countResultsFrom(offset) : 0;
+        progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
+        boolean isNewTopic = !FormerPositions.isUndecided(position)
+                && target.offset() == task.inputs().getStartOffset();
+        if (replayCount == 0
+                && (isNewTopic || (task.getEndOffset() == 0 && (offset <= resultsEnd || policy.isMatchConfirmed())))) {
+            return;
+        }
+        var alignment = new MirrorAlignment(task, target.offset(), !policy.isMatchConfirmed());
+        String remedy = " of " + topic + " %s. Give the offset of the first record without a result, or pass %s";
+        if (alignment.skipsInput()) {
+            requireAcceptance(
+                    policy.maySkip(),
+                    "the records before offset " + target.offset()
+                            + remedy.formatted(
+                                    "have no results",
+                                    "--skip-results. If the mirror lacks the output or has changed timestamps, pass --results-match"));
+        } else if (alignment.repeatsInput(replayCount)) {
+            requireAcceptance(
+                    policy.mayRepeat(),
+                    "the record at offset " + target.offset()
+                            + remedy.formatted("is already in the state", "--repeat-results"));
+        } else if (isUncertain
+                && resultsEnd < offset
+                && alignment.hasInputAfterResults()
+                && !policy.maySkip()
+                && !policy.isMatchConfirmed()) {
+            replayCount = task.countResultsFrom(planRewind(
+                    task,
+                    resultsEnd,
+                    ", or --results-match if the former topic had only transaction markers and aborted records up to offset "
+                            + offset));
+        }
+        if (replayCount > 0) {
+            planReplay(task, offset, alignment.skipsInput() ? null : alignment.findReplayRange(replayCount));
+        }
+    }
+
+    /** Returns the input offset of the earlier state. */
+    private long planRewind(TaskResults task, long resultsEnd, String alternative) {
+        Rewind found = hasAttributes() ? Rewind.findRewind(log, task.input(), resultsEnd) : null;
+        if (found == null) {
+            throw createRefusal("its state is ahead of its results, which end at offset " + resultsEnd + " of "
+                    + task.input().topic()
+                    + (hasAttributes()
+                            ? ", and the changelog cannot rebuild an earlier state"
+                            : ", and a rewind needs feature level 2")
+                    + ". Pass --skip-results to continue without the missing results" + alternative);
+        }
+        rewind = found;
+        progress = new InputProgress(
+                progress.positions(), found.getProgress().streamTimeMs(), progress.topicIds(), progress.attributes());
+        return FormerPositions.getOffset(found.getProgress(), task.input().topic());
+    }
+
+    private void planReplay(TaskResults task, long stateOffset, @Nullable OffsetRange range) {
+        String topic = task.input().topic();
+        if (range == null || !hasAttributes()) {
+            requireAcceptance(
+                    policy.mayRepeat(),
+                    "its state ends at offset " + stateOffset + " of " + topic + " and its results at "
+                            + task.getEndOffset() + ", but "
+                            + (range == null
+                                    ? "the input cannot reproduce the results in between"
+                                    : "a replay needs feature level 2")
+                            + ". Reseed from a newer disk, or pass --repeat-results to continue with a state that lacks those records");
+            return;
+        }
+        setPosition(topic, range.start());
+        progress = new HandoverState(range.start(), range.end(), true).replaceAttribute(progress, topic);
+    }
+
+    /** Keeps the leader epoch of an unchanged position. */
+    private void setPosition(String topic, long offset) {
+        SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+        positions.merge(
+                topic, new InputPosition(offset, -1), (current, next) -> current.offset() == offset ? current : next);
+        progress = progress.withPositions(positions);
+    }
+
+    private boolean hasAttributes() {
+        return log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2);
+    }
+
+    private void requireAcceptance(boolean isAccepted, String reason) {
+        if (!isAccepted) {
+            throw createRefusal(reason);
+        }
+    }
+
+    private IllegalStateException createRefusal(String reason) {
+        return new IllegalStateException("task " + partition + " stays halted: " + reason);
+    }
+
+    /** Commits the plan, unless it changes nothing. */
+    void commitPlan() {
+        // The note comes first: after the commit, a repeated command would compare offsets of two histories.
+        Runnable preparation =
+                () -> HaltNote.updateNotes(log, partition, isMoved ? Set.of(HaltNote.MOVED) : Set.of(), Set.of());
+        Rewind planned = rewind;
+        if (planned == null) {
+            MoveInput.commitProgress(log, partition, last, progress, preparation);
+            return;
+        }
+        log.applyChange(
+                "rewind the state of task " + partition + " to input " + DamagedLog.formatPositions(progress)
+                        + ", so that it writes the missing results",
+                () -> {
+                    preparation.run();
+                    planned.commitState(last, progress);
+                });
+    }
+}

@@ -1,0 +1,21 @@
+package dev.attest.recovery;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an input record and its result have in common.
+ *
+ * @param inputOffset for a result, in the topic that the task read at that time
+ * @param isRemoved whether this is a result that an operator has decided, which a replay would not reproduce
+ */
+record RecordSummary(
+        long inputOffset, int keyHash, @Nullable String id, long timestampMs, boolean isRemoved) {
+    /** Compares the content, not the offsets. A result without an ID can have lost its key and its timestamp. */
+    boolean isResultOf(RecordSummary input, boolean comparesTimestamps) {
+        boolean hasTimestamp = !comparesTimestamps || timestampMs == input.timestampMs || input.timestampMs <= 0;
+        return id == null
+                ? (keyHash == input.keyHash && hasTimestamp)
+                        || (input.id == null && (keyHash == input.keyHash || hasTimestamp))
+                : id.equals(input.id) && keyHash == input.keyHash && hasTimestamp;
+    }
+}

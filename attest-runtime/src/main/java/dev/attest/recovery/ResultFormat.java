@@ -1,0 +1,23 @@
+package dev.attest.recovery;
+
+import dev.attest.api.Topic;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes a job that gives each record of one input one result, which names that record, unless the record {@linkplain
+ * dev.attest.api.Handover#isReplayed is replayed}.
+ *
+ * @param storeNames the stores by which the job is recognised
+ * @param auxiliaryInput the job's only other input, which has no results
+ * @param resultPattern matches a result's value. It has the groups {@code partition} and {@code offset}, and optionally {@code
+ *     id} and {@code removed}, which matches if an operator has decided the result
+ * @param idParser returns the {@code id} of the result for an input's value, or null if it has none
+ */
+public record ResultFormat(
+        Set<String> storeNames,
+        Topic<?, ?> auxiliaryInput,
+        Pattern resultPattern,
+        Function<byte[], @Nullable String> idParser) {}

@@ -1,0 +1,118 @@
+package dev.attest.recovery;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
+import dev.attest.store.InputPosition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the committed records that one partition retains, in either direction. */
+final class SummaryReader {
+    private static final long MIN_SPAN = 64;
+    private static final long MAX_SPAN = 65_536;
+
+    private final DamagedLog log;
+    private final TopicPartition partition;
+    private final Function<ConsumerRecord<byte[], byte[]>, @Nullable RecordSummary> parser;
+    private final OffsetRange range;
+
+    /** {@code parser} returns null for a record that is to be left out. */
+    SummaryReader(
+            DamagedLog log,
+            TopicPartition partition,
+            Function<ConsumerRecord<byte[], byte[]>, @Nullable RecordSummary> parser) {
+        this.log = log;
+        this.partition = partition;
+        this.parser = parser;
+        range = InputProbe.getOffsets(log, partition);
+    }
+
+    /** Returns whether {@code partition} has a record from {@code startOffset} to before {@code endOffset}. */
+    static boolean hasRecords(DamagedLog log, TopicPartition partition, long startOffset, long endOffset) {
+        return countRecords(log, partition, startOffset, endOffset, 1) > 0;
+    }
+
+    static int countRecords(DamagedLog log, TopicPartition partition, long startOffset, long endOffset, int maxCount) {
+        return new SummaryReader(log, partition, record -> new RecordSummary(record.offset(), 0, null, 0, false))
+                .readRecords(startOffset, endOffset, maxCount)
+                .size();
+    }
+
+    long getStartOffset() {
+        return range.start();
+    }
+
+    /** Returns the first {@code maxCount} records from {@code startOffset} to before {@code endOffset}. */
+    List<RecordSummary> readRecords(long startOffset, long endOffset, int maxCount) {
+        List<RecordSummary> summaries = new ArrayList<>();
+        long offset = Math.max(startOffset, range.start());
+        long limit = Math.min(endOffset, range.end());
+        if (offset >= limit) {
+            return summaries;
+        }
+        try (LogReader reader = log.getSource().getLog().openReader(LogReader.Purpose.INPUT);
+                Cursor cursor =
+                        reader.openCursor(partition, new InputPosition(offset, -1), log.getScheduling()::wake)) {
+            while (offset < limit && summaries.size() < maxCount) {
+                AtomicReference<Cursor.@Nullable Batch> polled = new AtomicReference<>();
+                log.waitUntil("offset " + offset + " of " + partition, () -> {
+                    polled.set(cursor.poll());
+                    return polled.get() != null;
+                });
+                Cursor.Batch batch = Objects.requireNonNull(polled.get());
+                for (int index = 0;
+                        index < batch.records().size()
+                                && batch.records().getOffset(index) < limit
+                                && summaries.size() < maxCount;
+                        index++) {
+                    RecordSummary summary = parser.apply(batch.records().get(index));
+                    if (summary != null) {
+                        summaries.add(summary);
+                    }
+                }
+                offset = batch.next().offset();
+            }
+        }
+        return summaries;
+    }
+
+    Tail openTail(long endOffset) {
+        return new Tail(Math.min(endOffset, range.end()));
+    }
+
+    /** The records before an offset, newest first. They are fetched on demand. */
+    final class Tail {
+        private final List<RecordSummary> summaries = new ArrayList<>();
+        private long unreadEndOffset;
+        private long span = MIN_SPAN;
+
+        private Tail(long endOffset) {
+            unreadEndOffset = endOffset;
+        }
+
+        /** Returns null if there are at most {@code index} records. */
+        @Nullable
+        RecordSummary findRecord(int index) {
+            while (index >= summaries.size() && unreadEndOffset > range.start()) {
+                List<RecordSummary> earlier = readRecords(unreadEndOffset - span, unreadEndOffset, Integer.MAX_VALUE);
+                Collections.reverse(earlier);
+                summaries.addAll(earlier);
+                unreadEndOffset -= span;
+                span = Math.min(MAX_SPAN, 4 * span);
+            }
+            return index < summaries.size() ? summaries.get(index) : null;
+        }
+
+        RecordSummary getRecord(int index) {
+            return Objects.requireNonNull(findRecord(index));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.attest.recovery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.attest.control.Agreement;
+import dev.attest.control.ControlRecord.PinnedTopic;
+import dev.attest.store.InputProgress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input and the results of one task of a job with a {@link ResultFormat}.
+ *
+ * @param results newest first
+ */
+record TaskResults(TopicPartition input, SummaryReader inputs, SummaryReader.Tail results) {
+    /** Returns null for another job, if the results are spread over several partitions, or if retention has removed all. */
+    static @Nullable TaskResults findResults(DamagedLog log, int partition, InputProgress progress) {
+        ResultFormat format = log.getEnvironment().getResultFormat();
+        if (format == null
+                || log.getControl().getIdentities().stream()
+                        .noneMatch(identity -> identity.stores().keySet().equals(format.storeNames()))) {
+            return null;
+        }
+        // After the loss of the control topic, only commits name the topics.
+        Map<String, Integer> usedCounts = parseCounts(progress);
+        Set<String> topics = new TreeSet<>(log.getTopics().outputs());
+        topics.addAll(usedCounts.keySet());
+        topics.addAll(progress.positions().keySet());
+        topics.remove(format.auxiliaryInput().resolveName(log.getTopics().applicationId()));
+        Agreement agreement = log.getControl().getAgreement();
+        List<String> inputs = topics.stream()
+                .filter(topic -> progress.positions().containsKey(topic)
+                        || (agreement != null && agreement.getDefinition().isInput(topic)))
+                .toList();
+        inputs.forEach(topics::remove);
+        if (inputs.size() != 1 || topics.size() != 1) {
+            return null;
+        }
+        String output = topics.iterator().next();
+        PinnedTopic pinned = log.getActualIdentity().topics().get(output);
+        if (usedCounts.getOrDefault(output, pinned == null ? 0 : pinned.partitionCount())
+                != log.getSource().getPartitionCount()) {
+            return null;
+        }
+        var outputs =
+                new SummaryReader(log, new TopicPartition(output, partition), record -> parseResult(format, record));
+        SummaryReader.Tail results = outputs.openTail(Long.MAX_VALUE);
+        if (results.findRecord(0) == null && outputs.getStartOffset() > 0) {
+            return null;
+        }
+        TopicPartition input = new TopicPartition(inputs.get(0), partition);
+        return new TaskResults(input, new SummaryReader(log, input, record -> parseInput(format, record)), results);
+    }
+
+    private static @Nullable RecordSummary parseResult(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
+        Matcher matcher = format.resultPattern()
+                .matcher(new String(Objects.requireNonNullElse(record.value(), new byte[0]), UTF_8));
+        return matcher.matches() && Integer.parseInt(matcher.group("partition")) == record.partition()
+                ? new RecordSummary(
+                        Long.parseLong(matcher.group("offset")),
+                        Arrays.hashCode(record.key()),
+                        matcher.group("id"),
+                        record.timestamp(),
+                        matcher.group("removed") != null)
+                : null;
+    }
+
+    private static RecordSummary parseInput(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
+        String id = record.value() == null ? null : format.idParser().apply(record.value());
+        return new RecordSummary(record.offset(), Arrays.hashCode(record.key()), id, record.timestamp(), false);
+    }
+
+    /** Returns the input offset after that of the last result, or 0. */
+    long getEndOffset() {
+        RecordSummary last = results.findRecord(0);
+        return last == null ? 0 : last.inputOffset() + 1;
+    }
+
+    /** Returns how many of the last results have input offsets from {@code offset} on. */
+    int countResultsFrom(long offset) {
+        long laterOffset = Long.MAX_VALUE;
+        for (int count = 0; ; count++) {
+            RecordSummary result = results.findRecord(count);
+            // An offset that does not decrease belongs to an earlier history of the input.
+            if (result == null || result.inputOffset() < offset || result.inputOffset() >= laterOffset) {
+                return count;
+            }
+            laterOffset = result.inputOffset();
+        }
+    }
+
+    /** Returns whether a replay of {@code records} leads to the state that the last {@code count} results report. */
+    boolean canReplay(List<RecordSummary> records, int count, boolean comparesTimestamps) {
+        boolean isMatch = records.size() == count;
+        for (int index = 0; isMatch && index < count; index++) {
+            RecordSummary result = results.getRecord(count - 1 - index);
+            isMatch = !result.isRemoved() && result.isResultOf(records.get(index), comparesTimestamps);
+        }
+        return isMatch;
+    }
+
+    /** Returns whether the input retains a record without a result that {@code progress} covers. Its offsets must be current. */
+    boolean lacksResults(DamagedLog log, InputProgress progress) {
+        var position = progress.positions().get(input.topic());
+        if (position == null) {
+            return false;
+        }
+        long endOffset = FormerPositions.getOriginalOffset(position);
+        var unread = FormerPositions.isFormer(position) ? null : InputProbe.findFirstUnread(log, input, position);
+        return SummaryReader.hasRecords(
+                log,
+                input,
+                Math.max(
+                        getEndOffset(),
+                        InputMoves.getHandover(progress, input.topic()).endOffset()),
+                unread == null ? endOffset : Math.min(endOffset, unread.offset()));
+    }
+
+    /** Returns false if the input has another record at the offset that the last result names. */
+    boolean hasOffsetOfLastResult() {
+        return inputs.readRecords(getEndOffset() - 1, getEndOffset(), 1).stream()
+                .allMatch(record -> results.getRecord(0).isResultOf(record, false));
+    }
+
+    /** Returns the partition count that the task has used for each output. */
+    private static Map<String, Integer> parseCounts(InputProgress progress) {
+        String prefix = "partitions:";
+        Map<String, Integer> parsed = new TreeMap<>();
+        progress.attributes().forEach((name, value) -> {
+            if (name.startsWith(prefix)) {
+                parsed.put(name.substring(prefix.length()), Integer.parseInt(value.substring(value.indexOf(';') + 1)));
+            }
+        });
+        return parsed;
+    }
+}
