@@ -105,7 +105,13 @@ public final class RunningWorker implements AutoCloseable {
 
     private <K, V> CompletableFuture<List<QueryResult<V>>> routeQuery(
             QuerySpec<K, V> query, K key, @Nullable Integer partition) {
-        return worker.runQuery(query.name(), query.keySerde().serializer().serialize(query.name(), key), partition)
+        return worker.runQuery(
+                        query.name(),
+                        query.keySerde()
+                                .serializer()
+                                .serialize(query.name(), key)
+                                .clone(),
+                        partition)
                 .thenApply(answers -> answers.stream()
                         .filter(answer -> answer.value() != null)
                         .map(answer -> new QueryResult<>(

@@ -59,6 +59,13 @@ public record Application(
         public boolean isTable() {
             return factory instanceof Processors.TableFactory;
         }
+
+        /** Returns the store of {@link Processors#materialize}, or null for any other processor. */
+        public @Nullable KeyValueSpec<K, V> findMaterializedStore() {
+            return factory instanceof Processors.MaterializingFactory<K, V> materializing
+                    ? materializing.table()
+                    : null;
+        }
     }
 
     /** An output and its partitioning. */

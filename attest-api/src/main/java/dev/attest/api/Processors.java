@@ -44,10 +44,7 @@ public final class Processors {
      * input that reads the table is a stream-table join. The input is {@linkplain #declareTable a table}.
      */
     public static <K, V> Function<TaskContext, Processor<K, V>> materialize(KeyValueSpec<K, V> table) {
-        return declareTable(task -> {
-            KeyValueStore<K, V> store = task.getKeyValueStore(table);
-            return record -> store.put(record.requireKey(), record.getValue());
-        });
+        return new MaterializingFactory<>(table);
     }
 
     /**
@@ -60,6 +57,14 @@ public final class Processors {
     }
 
     interface TableFactory<K, V> extends Function<TaskContext, Processor<K, V>> {}
+
+    record MaterializingFactory<K, V>(KeyValueSpec<K, V> table) implements TableFactory<K, V> {
+        @Override
+        public Processor<K, V> apply(TaskContext task) {
+            KeyValueStore<K, V> store = task.getKeyValueStore(table);
+            return record -> store.put(record.requireKey(), record.getValue());
+        }
+    }
 
     /** Writes each record unchanged to {@code topic}. */
     public static <K, V> Function<TaskContext, Processor<K, V>> forward(Topic<K, V> topic) {

@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the inputs of an application whose identity records, being of format version 1, do not give the topics' roles. */
+/** Finds the inputs of which the tasks' last commits show something that the control topic does not. */
 public interface InputSearch extends AutoCloseable {
     /** Returns the inputs once they satisfy {@code isSufficient} or the search has ended, and null before. */
     @Nullable

@@ -38,12 +38,19 @@ public final class UpgradeCoordinator {
     private final Scheduling scheduling;
     private final Supplier<UUID> nonces;
     private final Reconciler reconciler;
+    private final StageRemovalCheck stages;
     private final Map<WorkerId, Long> absentSinceMs = new HashMap<>();
     private long observingSinceMs = Long.MAX_VALUE;
     private long nextDecisionMs = Long.MIN_VALUE;
 
     public UpgradeCoordinator(
-            Definition own, ControlWriter writer, ControlView control, Scheduling scheduling, Supplier<UUID> nonces) {
+            Definition own,
+            ControlWriter writer,
+            ControlView control,
+            Scheduling scheduling,
+            Supplier<UUID> nonces,
+            StageRemovalCheck stages) {
+        this.stages = stages;
         this.own = own;
         this.control = control;
         this.scheduling = scheduling;
@@ -54,6 +61,7 @@ public final class UpgradeCoordinator {
     /** Decides if that is due. {@code listLiveWorkers} returns null unless this worker is the coordinator. */
     public void poll(Supplier<@Nullable Set<WorkerId>> listLiveWorkers) {
         long nowMs = scheduling.getNowMs();
+        var unused = stages.pollSearch();
         if (nowMs < nextDecisionMs || !reconciler.pollReady()) {
             return;
         }
@@ -62,6 +70,7 @@ public final class UpgradeCoordinator {
         if (liveWorkers == null) {
             observingSinceMs = Long.MAX_VALUE;
             absentSinceMs.clear();
+            stages.close();
             return;
         }
         observingSinceMs = Math.min(observingSinceMs, nowMs);
@@ -159,7 +168,8 @@ public final class UpgradeCoordinator {
         if (agreement == null) {
             reconciler.append(new ControlRecord.Proposal(1, nonces.get(), own));
         } else if (agreement.findConflict(own) == null
-                && !control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())) {
+                && !control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())
+                && stages.permitsChange(agreement.getRecordedDefinition(), own)) {
             LOGGER.warn(
                     "All workers have a new definition, which {}",
                     own.describeChange(agreement.getRecordedDefinition()));

@@ -5,6 +5,7 @@ import dev.attest.control.ControlRecord.Member;
 import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -39,6 +40,16 @@ public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
                         .isEmpty()) {
             pendingChanges.add(CandidateSet.NO_CANDIDATE_ADVICE);
         }
+        List<Definition> definitions =
+                agreement == null ? List.of() : control.getRoster().listDefinitions();
+        definitions.stream()
+                .flatMap(next ->
+                        StageRemovalCheck.listRemovedStages(
+                                Objects.requireNonNull(agreement).getDefinition(), next)
+                                .stream())
+                .distinct()
+                .forEach(topic -> pendingChanges.add("The removal of repartition topic " + topic
+                        + " also waits until it has no unread record. If no task runs: " + StageRemovalCheck.ADVICE));
         return new UpgradeStatus(control.getFeatureLevel().getNumber(), List.copyOf(pendingChanges));
     }
 

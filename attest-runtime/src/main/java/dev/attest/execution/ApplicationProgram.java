@@ -138,6 +138,14 @@ public final class ApplicationProgram implements Program {
     /** Calls {@code function} with the typed view of {@code reader}, which holds the state at {@code commit}, or is empty if that is null. The view is invalid afterwards. */
     public <T> T readCommittedState(
             StateReader reader, @Nullable CommitPoint commit, Function<CommittedState, T> function) {
+        for (Application.InputBinding<?, ?> input : application.inputs()) {
+            String topic = input.topic().resolveName(topics.applicationId());
+            if (commit != null
+                    && input.findMaterializedStore() != null
+                    && TableReload.isPending(commit.header().progress(), topic)) {
+                throw new IllegalStateException("the table of topic " + topic + " is being loaded again");
+            }
+        }
         AccessScope access = new AccessScope();
         try {
             return function.apply(openView(reader, commit, access));

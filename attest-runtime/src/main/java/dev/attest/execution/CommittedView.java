@@ -36,7 +36,7 @@ final class CommittedView implements CommittedState {
         this.reader = reader;
         sequence = commit == null ? 0 : commit.header().sequence();
         progress = commit == null ? InputProgress.INITIAL : commit.header().progress();
-        time = new TaskTime(progress);
+        time = new TaskTime(progress, null);
         stores = new TypedStores(
                 applicationId, definitions, name -> new ReadOnlyEntries(reader.getKeyValueStore(name)), time, access);
     }

@@ -24,13 +24,8 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
     }
 
     @Override
-    void beginRead() {
-        time.beginRead();
-    }
-
-    @Override
     boolean isLive(byte[] stored) {
-        return time.getTimeMs() < TimePrefix.getTimeMs(stored);
+        return time.getReadTimeMs() <= TimePrefix.getTimeMs(stored);
     }
 
     @Override
@@ -40,7 +35,8 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
 
     @Override
     void writeValue(byte[] key, byte[] value) {
-        time.beginWrite();
+        time.beginWrite(time.startsOwnTime()
+                && entries.scan(Scans.FIRST_KEY, null, 1, 0).isEmpty());
         entries.put(key, TimePrefix.prepend(time.getTimestampMs() + timeToLiveMs, value));
     }
 }

@@ -30,6 +30,12 @@ final class ExpiryPurge {
         passMs = (timeToLiveMs + 1) / 2;
     }
 
+    /** Returns whether {@code cursor} is from a longer time to live, and therefore due at once. */
+    boolean isScheduledTooLate(byte[] cursor, long nowMs) {
+        return TimePrefix.getTimeMs(cursor) - passMs > nowMs
+                && queue.scan(cursor, null, 2, 0).size() == 1;
+    }
+
     /** Deletes the expired entries of one page, and moves the due {@code cursor} past it. */
     void runStep(byte[] cursor, long nowMs) {
         queue.delete(cursor);
@@ -37,7 +43,7 @@ final class ExpiryPurge {
         if (!queue.scan(cursor, null, 1).isEmpty()) {
             // Earlier releases queued every key. The last of those entries becomes the cursor.
             byte[] stored = entries.get(from);
-            if (stored != null && TimePrefix.getTimeMs(stored) <= nowMs) {
+            if (stored != null && TimePrefix.getTimeMs(stored) < nowMs) {
                 entries.delete(from);
             }
             return;
@@ -48,7 +54,7 @@ final class ExpiryPurge {
         for (int keyBytes = 0; index < Math.min(PAGE_SIZE, page.size()) && keyBytes < MAX_PAGE_KEY_BYTES; index++) {
             byte[] key = page.get(index).getKey();
             long remainingMs = TimePrefix.getTimeMs(page.get(index).getValue()) - nowMs;
-            if (remainingMs <= 0) {
+            if (remainingMs < 0) {
                 entries.delete(key);
             }
             // What a jump of time has left overdue goes at once. Entries from a longer time to live slow the pass down.
@@ -59,7 +65,7 @@ final class ExpiryPurge {
         remainderMs += weightMs / Math.max(index + 1, entries.estimateEntryCount());
         long stepMs = isLastPage && from.length == 0 ? passMs : Math.min(passMs, (long) remainderMs);
         remainderMs %= 1;
-        long dueMs = Math.max(TimePrefix.getTimeMs(cursor), nowMs - passMs) + stepMs;
+        long dueMs = Math.max(Math.min(TimePrefix.getTimeMs(cursor), nowMs), nowMs - passMs) + stepMs;
         queue.put(
                 TimePrefix.prepend(
                         dueMs, isLastPage ? Scans.FIRST_KEY : page.get(index).getKey()),

@@ -63,13 +63,26 @@ final class InputChecks {
             resizeGate.checkFirstRecord();
         }
         long timestampMs = queue.getFirstTimestampMs();
-        if (timestampMs < 0 || (timestampMs > timestampLimitMs && isTooFarAhead(timestampMs))) {
+        if (isInvalid(timestampMs)) {
             time.beginRecordWithInvalidTimestamp(isUntimed, brokerTime.requireAnswer());
         } else if (isUntimed) {
             time.beginUntimedRecord(timestampMs);
         } else if (timestampMs > time.getStreamTimeMs()) {
             time.setStreamTimeMs(timestampMs);
         }
+    }
+
+    /**
+     * Returns the time by which the first record is merged with other inputs. One with an invalid timestamp goes at once.
+     *
+     * @throws PendingAnswerException if that needs a reading of the brokers' clock
+     */
+    long getMergeTimeMs() {
+        return isInvalid(queue.getFirstTimestampMs()) ? Long.MIN_VALUE : queue.getFirstTimestampMs();
+    }
+
+    private boolean isInvalid(long timestampMs) {
+        return timestampMs < 0 || (timestampMs > timestampLimitMs && isTooFarAhead(timestampMs));
     }
 
     /** Makes the next record use the latest reading of the brokers' clock, which can correct an earlier one. */

@@ -20,7 +20,7 @@ final class InputQueue implements Handover, AutoCloseable {
 
     private final TopicPartition partition;
     private final ExecutionContext context;
-    private final boolean isTable;
+    private final @Nullable TableFreshness freshness;
     private final boolean isMerged;
     private final KeyPredictor predictor = new KeyPredictor(this);
     private Cursor cursor;
@@ -38,13 +38,18 @@ final class InputQueue implements Handover, AutoCloseable {
 
     InputQueue(String topic, boolean isTable, boolean isHeldIfNew, boolean isMerged, ExecutionContext context) {
         this.isMerged = isMerged;
-        this.isTable = isTable;
         batchStart =
                 context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
         batchEnd = batchStart;
         markedOffset = batchStart.offset();
         this.context = context;
         partition = new TopicPartition(topic, context.partition());
+        freshness = isTable
+                ? new TableFreshness(
+                        partition,
+                        context,
+                        batchStart.offset() == LogReader.EARLIEST || TableReload.isPending(context.progress(), topic))
+                : null;
         handover = HandoverState.fromProgress(context.progress(), topic);
         if (isHeldIfNew && batchStart.offset() == LogReader.EARLIEST && handover.equals(HandoverState.NONE)) {
             handover = HandoverState.HELD;
@@ -54,18 +59,34 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     private Cursor openCursor() {
-        Cursor fetched = isTable || batchStart.offset() == LogReader.EARLIEST
-                ? context.reader().openCursor(partition, batchStart, context.wakeup())
-                : context.reader()
-                        .openGaplessCursor(
-                                partition,
-                                batchStart,
-                                InputGaps.getFirstRequiredOffset(context.progress(), partition.topic()),
-                                context.wakeup());
+        Cursor fetched = freshness != null
+                ? new TableCursor(partition, batchStart, freshness, context)
+                : batchEnd.offset() == LogReader.EARLIEST
+                        ? context.reader().openCursor(partition, batchStart, context.wakeup())
+                        : context.reader()
+                                .openGaplessCursor(
+                                        partition,
+                                        batchEnd,
+                                        InputGaps.getFirstRequiredOffset(context.progress(), partition.topic()),
+                                        context.wakeup());
         if (isMerged) {
             fetched.markMerged();
         }
-        return new CoalescingCursor(fetched);
+        // A table's cursor takes each poll to mean that the earlier batches are processed.
+        return freshness != null ? fetched : new CoalescingCursor(fetched);
+    }
+
+    /** Moves to the log start, before any record is fetched. */
+    void rewind() {
+        cursor.close();
+        batchStart = new InputPosition(LogReader.EARLIEST, NO_EPOCH);
+        batchEnd = batchStart;
+        markedOffset = batchStart.offset();
+        cursor = openCursor();
+    }
+
+    boolean isEmpty() {
+        return index == records.size();
     }
 
     @Override
@@ -97,6 +118,9 @@ final class InputQueue implements Handover, AutoCloseable {
 
     void saveAttributes(Map<String, String> attributes) {
         handover.saveAttribute(partition.topic(), attributes);
+        if (freshness != null) {
+            freshness.saveAttribute(attributes);
+        }
     }
 
     /** Returns whether the next offset is one that the other system has not committed. */
@@ -130,6 +154,11 @@ final class InputQueue implements Handover, AutoCloseable {
         if (batch != null) {
             records = batch.records();
             batchEnd = batch.next();
+            if (freshness == null && batchStart.offset() == LogReader.EARLIEST) {
+                // From its first position on, the input may have no gap.
+                cursor.close();
+                cursor = openCursor();
+            }
         }
         return batch != null;
     }
@@ -173,7 +202,9 @@ final class InputQueue implements Handover, AutoCloseable {
             return batchEnd;
         }
         if (index == 0) {
-            return batchStart;
+            return batchStart.offset() == LogReader.EARLIEST
+                    ? new InputPosition(getFirstOffset(), NO_EPOCH)
+                    : batchStart;
         }
         return new InputPosition(records.getOffset(index - 1) + 1, records.getLeaderEpoch(index - 1));
     }
@@ -184,11 +215,13 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     boolean hasMovedSinceMark() {
-        return getPosition().offset() != markedOffset || hasHandoverChanged;
+        return getPosition().offset() != markedOffset
+                || hasHandoverChanged
+                || (freshness != null && freshness.hasChanged());
     }
 
     long getLag() {
-        return isWaitingForHandover() ? 0 : Math.max(0, cursor.getEndOffset() - Math.max(0, getNextOffset()));
+        return isWaitingForHandover() ? 0 : Math.max(0, getEndOffset() - Math.max(0, getNextOffset()));
     }
 
     /** Returns whether the partition is known to have no further record. */

@@ -76,11 +76,18 @@ final class InputRunner<K, V> {
         return binding.mode();
     }
 
+    boolean isManaged() {
+        return binding.topic().isManaged();
+    }
+
     InputChecks getChecks() {
         return checks;
     }
 
     Request<Long> requestEndOffset() {
+        if (getMode() != InputMode.PRIORITY) {
+            return queue.requestEndOffset(null);
+        }
         Processor<K, V> current = getProcessor();
         return queue.requestEndOffset(scope.callReadOnly(
                         () -> Optional.ofNullable(current.createBarrier()), () -> "createBarrier() of topic " + topic)

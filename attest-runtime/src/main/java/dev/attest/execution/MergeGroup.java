@@ -18,7 +18,8 @@ final class MergeGroup {
         List<PriorityGate> allGates = new ArrayList<>();
         for (InputRunner<?, ?> priority : allInputs) {
             for (InputRunner<?, ?> input : inputs) {
-                if (priority.getMode() == InputMode.PRIORITY && input.getMode() != InputMode.PRIORITY) {
+                if ((priority.getMode() == InputMode.PRIORITY && input.getMode() != InputMode.PRIORITY)
+                        || (!priority.equals(input) && inputs.contains(priority))) {
                     allGates.add(new PriorityGate(priority, input));
                 }
             }
@@ -50,11 +51,22 @@ final class MergeGroup {
                     return null;
                 }
             } else if (earliest == null
-                    || queue.getFirstTimestampMs() < earliest.getQueue().getFirstTimestampMs()) {
+                    || input.getChecks().getMergeTimeMs() < earliest.getChecks().getMergeTimeMs()) {
                 earliest = input;
             }
         }
         return earliest != null && pollGates(earliest) ? earliest : null;
+    }
+
+    /** Returns whether a record of a repartition topic waits for this group, or could. */
+    boolean isNeededToDrain() {
+        for (InputRunner<?, ?> input : inputs) {
+            if (input.getMode() == InputMode.PRIORITY
+                    || (input.isManaged() && input.getQueue().fill())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void beginWait(PendingAnswerException cause, long nowMs) {

@@ -28,6 +28,11 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
     }
 
     @Override
+    public boolean isUnused() {
+        return first == null && store.isUnused();
+    }
+
+    @Override
     public boolean contains(byte[] key, byte[] member, long streamTimeSeconds) {
         checkSize(key, member);
         if (first != null) {

@@ -26,7 +26,8 @@ record QueryEvaluator(Application application, int partition, int taskCount) {
 
     private static <K, V> byte @Nullable [] computeValue(QuerySpec<K, V> query, byte[] key, CommittedState state) {
         V value = query.function().apply(state, query.keySerde().deserializer().deserialize(query.name(), key.clone()));
-        return value == null ? null : query.valueSerde().serializer().serialize(query.name(), value);
+        byte[] bytes = value == null ? null : query.valueSerde().serializer().serialize(query.name(), value);
+        return bytes == null ? null : bytes.clone();
     }
 
     private Partitioner findPartitioner(@Nullable CommitPoint commit) {

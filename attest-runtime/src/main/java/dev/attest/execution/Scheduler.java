@@ -81,6 +81,15 @@ final class Scheduler {
         return true;
     }
 
+    /**
+     * Sets stream time to {@code targetMs}, or to the time of an earlier timer or window, whose handler must see that time.
+     * No handler is due before the call. Returns the result of {@link #runNextDue}.
+     */
+    boolean advanceTime(long targetMs) {
+        scope.getTime().setStreamTimeMs(Math.min(targetMs, findNextHandlerTimeMs()));
+        return runNextDue();
+    }
+
     /** Returns the time of the first timer or window, or {@link Long#MAX_VALUE}. */
     long findNextHandlerTimeMs() {
         long timeMs = Long.MAX_VALUE;
@@ -151,10 +160,11 @@ final class Scheduler {
         TaskTime.StoreTime time = scope.getTime().getStoreTime(spec.name());
         return () -> {
             ExpiryPurge purge = scope.getStores().openPurge(spec, timeToLive);
+            Supplier<byte[]> first = () -> Objects.requireNonNullElse(queue.peekKey(), ExpiryPurge.INITIAL_CURSOR);
             return new Schedule(
                     StoreLayout.getExpiryIndexName(spec),
-                    () -> Objects.requireNonNullElse(queue.peekKey(), ExpiryPurge.INITIAL_CURSOR),
-                    time::getTimeMs,
+                    first::get,
+                    () -> purge.isScheduledTooLate(first.get(), time.getTimeMs()) ? Long.MAX_VALUE : time.getTimeMs(),
                     0,
                     cursor -> purge.runStep(cursor, time.getTimeMs()));
         };

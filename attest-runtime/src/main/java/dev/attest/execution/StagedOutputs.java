@@ -53,6 +53,8 @@ final class StagedOutputs extends RecordTransaction.Participant {
 
             private void serializeRecord(@Nullable K key, @Nullable V value, long timestampMs, Headers headers) {
                 byte[] keyBytes = keySerializer.serialize(destination.getTopic(), headers, key);
+                // The two serializers can share an array.
+                keyBytes = keyBytes == null ? null : keyBytes.clone();
                 byte[] valueBytes = valueSerializer.serialize(destination.getTopic(), headers, value);
                 addRecord(destination, keyBytes, valueBytes, timestampMs, headers);
             }

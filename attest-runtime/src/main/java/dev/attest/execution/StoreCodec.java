@@ -24,7 +24,8 @@ final class StoreCodec<T> {
         if (bytes == null) {
             throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");
         }
-        return bytes;
+        // The serializer can reuse its array, or return one that the caller still changes.
+        return bytes.clone();
     }
 
     /** Decodes {@code bytes}, which the result can share: the caller must not pass an array that the store holds. */

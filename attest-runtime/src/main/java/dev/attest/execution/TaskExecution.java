@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
+import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
@@ -9,6 +10,7 @@ import dev.attest.program.CallTimeoutException;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
+import dev.attest.program.LogQueries;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Clock;
@@ -40,18 +42,22 @@ final class TaskExecution implements Execution {
     private final Clock clock;
     private final TaskScope scope;
     private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
+    private final List<TableReload> reloads = new ArrayList<>();
     private final List<MergeGroup> groups;
+    private final LogQueries queries;
     private final @Nullable IdleTime idleTime;
     private @Nullable Scheduler scheduler;
 
     private InputProgress drainedProgress;
     private boolean hasUndrainedWork;
     private long processedCount;
+    private long idleTargetMs;
     private volatile @Nullable ProcessingException timeout;
 
     TaskExecution(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
         this.application = application;
         clock = context.clock();
+        queries = context.queries();
         drainedProgress = context.progress();
         scope = new TaskScope(application, topics, definitions, context);
         String deadLetterTopic = application.deadLetterTopic();
@@ -71,7 +77,12 @@ final class TaskExecution implements Execution {
             scope.addHandover(topic, queue);
             var checks =
                     new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());
-            inputs.add(new InputRunner<>(binding, topic, queue, checks, scope, deadLetters));
+            InputRunner<?, ?> input = new InputRunner<>(binding, topic, queue, checks, scope, deadLetters);
+            inputs.add(input);
+            KeyValueSpec<?, ?> table = binding.findMaterializedStore();
+            if (table != null && TableReload.isPending(context.progress(), topic)) {
+                reloads.add(new TableReload(input, table, context.progress(), scope));
+            }
         }
         groups = MergeGroup.createGroups(inputs);
         idleTime = application.maxIdleDelay() == null
@@ -96,6 +107,9 @@ final class TaskExecution implements Execution {
         }
         scope.getAccess().enter();
         try {
+            if (!reloads.isEmpty()) {
+                return reloadTable();
+            }
             StatePartitionCheck partitionCheck = scope.findPartitionCheck();
             boolean hasWorked = partitionCheck != null && partitionCheck.scanSlice();
             for (InputRunner<?, ?> input : inputs) {
@@ -219,14 +233,20 @@ final class TaskExecution implements Execution {
         inputs.forEach(input -> input.getQueue().close());
     }
 
+    private boolean reloadTable() {
+        boolean hasWorked = reloads.get(0).runSlice();
+        hasUndrainedWork |= hasWorked;
+        reloads.removeIf(TableReload::isComplete);
+        return hasWorked;
+    }
+
     private boolean advanceIdleTime(Scheduler dueWork) {
         long timeMs =
                 idleTime != null && isCaughtUp() ? idleTime.pollTimeMs(dueWork.findNextHandlerTimeMs()) : IdleTime.NONE;
         if (timeMs <= scope.getStreamTimeMs()) {
             return false;
         }
-        scope.getTime().setStreamTimeMs(timeMs);
-        hasUndrainedWork = true;
+        idleTargetMs = timeMs;
         return true;
     }
 
@@ -256,7 +276,14 @@ final class TaskExecution implements Execution {
 
     private long runStep(MergeGroup group, Scheduler dueWork) {
         try {
-            return dueWork.runNextDue() ? 1 : processNextRecord(group, dueWork);
+            if (dueWork.runNextDue()) {
+                return 1;
+            }
+            if (idleTargetMs > scope.getStreamTimeMs()) {
+                dueWork.advanceTime(idleTargetMs);
+                return 1;
+            }
+            return processNextRecord(group, dueWork);
         } catch (PendingAnswerException e) {
             group.beginWait(e, clock.getMonotonicMs());
             return 0;
@@ -267,7 +294,7 @@ final class TaskExecution implements Execution {
 
     /** Processes the group's next record, or first what its timestamp makes due. Returns the units of work done. */
     private long processNextRecord(MergeGroup group, Scheduler dueWork) {
-        InputRunner<?, ?> input = group.selectInput();
+        InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain() ? null : group.selectInput();
         if (input == null) {
             return 0;
         }
@@ -276,7 +303,7 @@ final class TaskExecution implements Execution {
         int valueBytes = queue.getRecords().getValueLength(queue.getFirstIndex());
         long previousTimeMs = scope.getStreamTimeMs();
         input.getChecks().beginFirstRecord();
-        if (scope.getStreamTimeMs() > previousTimeMs && dueWork.runNextDue()) {
+        if (scope.getStreamTimeMs() > previousTimeMs && dueWork.advanceTime(scope.getStreamTimeMs())) {
             return 1;
         }
         scope.beginRecord(input.getChecks());

@@ -58,7 +58,7 @@ final class TaskScope implements TaskContext {
         this.context = context;
         applicationId = topics.applicationId();
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
-        time = new TaskTime(context.progress());
+        time = new TaskTime(context.progress(), transaction);
         outputPartitionCounts = new OutputPartitionCounts(context);
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null

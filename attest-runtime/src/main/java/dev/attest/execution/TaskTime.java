@@ -2,8 +2,10 @@ package dev.attest.execution;
 
 import dev.attest.store.InputProgress;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One task's stream time, and the times that the current record gives to the entries that expire. */
 final class TaskTime {
@@ -14,12 +16,15 @@ final class TaskTime {
     private static final long NONE = -1;
 
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
+    private final @Nullable RecordTransaction transaction;
     private long streamTimeMs;
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
 
-    TaskTime(InputProgress progress) {
+    /** {@code transaction} is null for a read of committed state, which has no time of its own. */
+    TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
+        this.transaction = transaction;
         streamTimeMs = progress.streamTimeMs();
         progress.attributes().forEach((name, value) -> {
             if (name.startsWith(ATTRIBUTE_PREFIX)) {
@@ -71,11 +76,12 @@ final class TaskTime {
 
     /**
      * The time by which one store's entries expire. It is the stream time until an untimed input writes the store. Other
-     * inputs can move stream time any distance ahead of that input, so from then on only the records that use the store
+     * inputs can move stream time any distance ahead of that input, so from then on only the calls that write the store
      * advance its time.
      */
-    final class StoreTime {
+    final class StoreTime extends RecordTransaction.Participant {
         private long ownTimeMs = NONE;
+        private long previousTimeMs;
 
         boolean isOwn() {
             return ownTimeMs != NONE;
@@ -90,17 +96,36 @@ final class TaskTime {
             return Math.max(ownTimeMs, getWriteTimeMs());
         }
 
-        void beginRead() {
-            if (isOwn()) {
-                ownTimeMs = Math.max(ownTimeMs, isRecordUntimed ? untimedTimestampMs : streamTimeMs);
+        /** Returns the time as of which the current call sees the entries. A read changes no later call's view. */
+        long getReadTimeMs() {
+            return isOwn() && transaction != null ? Math.max(ownTimeMs, getCallTimeMs()) : getTimeMs();
+        }
+
+        /** Returns whether a write of the current call gives the store its own time. */
+        boolean startsOwnTime() {
+            return isRecordUntimed && !isOwn();
+        }
+
+        /** Own time starts below stream time only if {@code isEmpty}, so that no expired entry returns. */
+        void beginWrite(boolean isEmpty) {
+            if ((isRecordUntimed || isOwn()) && getCallTimeMs() > ownTimeMs) {
+                Objects.requireNonNull(transaction, "committed state is read-only")
+                        .enlist(this);
+                previousTimeMs = ownTimeMs;
+                ownTimeMs = Math.max(isEmpty ? 0 : getTimeMs(), getCallTimeMs());
             }
         }
 
-        void beginWrite() {
-            if (isRecordUntimed) {
-                ownTimeMs = Math.max(ownTimeMs, 0);
-            }
-            beginRead();
+        @Override
+        void applyWrites() {}
+
+        @Override
+        void discardWrites() {
+            ownTimeMs = previousTimeMs;
+        }
+
+        private long getCallTimeMs() {
+            return isRecordUntimed ? untimedTimestampMs : streamTimeMs;
         }
     }
 }

@@ -24,7 +24,6 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     @Override
     public final @Nullable V get(K key) {
         byte[] stored = entries.get(keys.encode(key));
-        beginRead();
         return stored == null || !isLive(stored) ? null : values.decode(extractValue(stored));
     }
 
@@ -58,8 +57,6 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
         entries.delete(keys.encode(key));
     }
 
-    void beginRead() {}
-
     boolean isLive(byte[] stored) {
         return true;
     }
@@ -75,7 +72,6 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
 
     private Stream<Map.Entry<K, V>> scanRange(byte[] from, byte @Nullable [] to) {
         Runnable accessCheck = access.createCallCheck();
-        beginRead();
         return scans.streamRange(
                 entries,
                 from,

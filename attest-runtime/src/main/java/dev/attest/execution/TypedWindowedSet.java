@@ -27,8 +27,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
     @Override
     public boolean contains(K key, M member) {
         byte[] keyBytes = keys.encode(key);
-        time.beginRead();
-        return pairs.contains(keyBytes, members.encode(member), time.getTimeMs() / 1000);
+        return pairs.contains(keyBytes, members.encode(member), time.getReadTimeMs() / 1000);
     }
 
     @Override
@@ -49,7 +48,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
     private boolean addPair(K key, M member, long timestampMs, long minTimestampMs) {
         byte[] keyBytes = keys.encode(key);
         byte[] memberBytes = members.encode(member);
-        time.beginWrite();
+        time.beginWrite(time.startsOwnTime() && pairs.isUnused());
         long timeSeconds = time.getTimeMs() / 1000;
         long timestampSeconds = Math.max(minTimestampMs, Math.min(timestampMs, time.getTimestampMs())) / 1000;
         if (timeSeconds - timestampSeconds > windowSeconds || pairs.contains(keyBytes, memberBytes, timeSeconds)) {

@@ -12,6 +12,11 @@ public interface LogQueries {
 
     Request<Long> requestBrokerTimeMs();
 
+    /** Returns whether the worker is about to stop, and should process only what empties its repartition topics. */
+    default boolean isDraining() {
+        return false;
+    }
+
     /** Succeeds only if {@code topic} still has {@code partitionCount} partitions. Otherwise all tasks are about to halt. */
     Request<Boolean> confirmPartitionCount(String topic, int partitionCount);
 

@@ -29,6 +29,7 @@ public final class SharedQueries {
     private final LogMonitor monitor;
     private final ControlWriter control;
     private final BrokerClock brokerClock;
+    private volatile boolean isDraining;
     private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
 
     public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock) {
@@ -45,6 +46,11 @@ public final class SharedQueries {
                 // A record that is fetched just before a commit would miss that commit while it waits for the answer.
                 var unused = host.getCommitCycle().pollDeferredInput();
                 return new Request<>(description, host, call);
+            }
+
+            @Override
+            public boolean isDraining() {
+                return isDraining;
             }
 
             @Override
@@ -95,6 +101,11 @@ public final class SharedQueries {
                 return monitor.getPinnedPartitionCount(topic);
             }
         };
+    }
+
+    /** Sets the result of {@link LogQueries#isDraining}. */
+    public void setDraining(boolean value) {
+        isDraining = value;
     }
 
     private CompletableFuture<Boolean> checkSize(TopicSize size) {

@@ -1,12 +1,14 @@
 package dev.attest.worker;
 
 import dev.attest.changelog.CommittedInputSearch;
+import dev.attest.changelog.UnreadInputSearch;
 import dev.attest.control.ControlNotifier;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.RegistrationContext;
+import dev.attest.control.StageRemovalCheck;
 import dev.attest.control.UpgradeCoordinator;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
@@ -15,6 +17,7 @@ import dev.attest.membership.PeerAgent;
 import dev.attest.membership.WorkerReport;
 import dev.attest.placement.PlacementActor;
 import dev.attest.program.Program;
+import dev.attest.protocol.ClaimRemoval;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.query.CommittedReader;
@@ -58,6 +61,9 @@ final class ControlLoop extends Loop {
     private final OverloadDetector overload = new OverloadDetector();
     private final QueryRouter queries;
     private final LostControlTail lostTail;
+    private final StageRemovalCheck stageRemoval;
+    private final StageDrain drain;
+    private volatile boolean isStopRequested;
     private volatile boolean isLeaving;
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
@@ -95,7 +101,13 @@ final class ControlLoop extends Loop {
                         taskCount -> new CommittedInputSearch(
                                 log, program.getTopics().getChangelog(), taskCount, this),
                         environment.directory()::listPartitions));
-        upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces);
+        stageRemoval = new StageRemovalCheck(
+                control,
+                () -> monitor.getChangelog().getPartitionCount(),
+                stages -> new UnreadInputSearch(log, program.getTopics().getChangelog(), stages, this),
+                claim -> ClaimRemoval.startWithFence(claim, ownership, this)::pollTombstone,
+                this);
+        upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces, stageRemoval);
         context = new WorkerContext(
                 settings,
                 program,
@@ -113,6 +125,7 @@ final class ControlLoop extends Loop {
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())
                 .toList();
+        drain = new StageDrain(context, this);
         lostTail = new LostControlTail(control, context);
         queries = new QueryRouter(context, tasks, this);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
@@ -143,7 +156,7 @@ final class ControlLoop extends Loop {
     }
 
     void requestStop() {
-        isLeaving = true;
+        isStopRequested = true;
         wake();
     }
 
@@ -155,7 +168,7 @@ final class ControlLoop extends Loop {
                 context.monitor().getFault(),
                 context.clock().getMonotonicMs()
                         - taskLoops.stream().mapToLong(Loop::getNowMs).reduce(getNowMs(), Math::min),
-                createReport(isLeaving),
+                createReport(isStopRequested),
                 current == null ? -1 : current.getUnprotectedTaskCount(),
                 context.log().getTraffic());
     }
@@ -202,6 +215,7 @@ final class ControlLoop extends Loop {
         if (context.monitor().poll()) {
             dispatcher.getSlots().forEach(TaskSlot::wakeHost);
         }
+        isLeaving = isStopRequested && drain.poll();
         if (placement == null && !isLeaving && context.monitor().isStarted()) {
             placement = joinApplication();
         }
@@ -300,6 +314,7 @@ final class ControlLoop extends Loop {
                 placement.close();
             }
             context.monitor().close();
+            stageRemoval.close();
             notifier.close();
             control.close();
             getTermination().complete(null);

@@ -56,6 +56,17 @@ class ExpiryPurgeTest {
     }
 
     @Test
+    void shorterTimeToLiveTakesEffectAtOnce() {
+        advanceTime(new ExpiryPurge(entries, queue, 1_000_000), 1);
+        ExpiryPurge purge = new ExpiryPurge(entries, queue, 100);
+        putEntry(1, 100);
+        while (nowMs < 160) {
+            advanceTime(purge, 1);
+        }
+        assertThat(entries.map).isEmpty();
+    }
+
+    @Test
     void queueOfAnEarlierReleaseBecomesACursor() {
         for (long key = 1; key <= 1_000; key++) {
             putEntry(key, key % 2 == 0 ? key : key + 500);
@@ -63,7 +74,7 @@ class ExpiryPurgeTest {
         }
         ExpiryPurge purge = new ExpiryPurge(entries, queue, 1_000);
         advanceTime(purge, 500);
-        assertThat(entries.map).hasSize(750);
+        assertThat(entries.map).hasSize(751);
         while (nowMs < 3_000) {
             advanceTime(purge, 1);
         }
@@ -77,7 +88,7 @@ class ExpiryPurgeTest {
 
     private void advanceTime(ExpiryPurge purge, long durationMs) {
         nowMs += durationMs;
-        while (TimePrefix.getTimeMs(getCursor()) <= nowMs) {
+        while (TimePrefix.getTimeMs(getCursor()) <= nowMs || purge.isScheduledTooLate(getCursor(), nowMs)) {
             purge.runStep(getCursor(), nowMs);
         }
     }

@@ -110,7 +110,8 @@ class StoreFailureTest {
                         new RecordHeaders(),
                         Optional.empty())),
                 new InputPosition(1, 0))));
-        Cursor cursor = createFake(Cursor.class, Map.of("poll", batches::poll, "getEndOffset", () -> 1L));
+        Cursor cursor =
+                createFake(Cursor.class, Map.of("poll", batches::poll, "getEndOffset", () -> 1L, "close", () -> null));
         WriteBuffer buffer = createFake(
                 WriteBuffer.class,
                 Map.of(
@@ -122,13 +123,20 @@ class StoreFailureTest {
                         0,
                         buffer,
                         InputProgress.INITIAL,
-                        createFake(LogReader.class, Map.of("openCursor", () -> cursor)),
+                        createFake(
+                                LogReader.class, Map.of("openCursor", () -> cursor, "openGaplessCursor", () -> cursor)),
                         new LogDescription("cluster", new TreeMap<>(Map.of("input", topic, "dead-letters", topic))),
                         Clock.SYSTEM,
                         () -> {},
                         createFake(
                                 LogQueries.class,
-                                Map.of("getBrokerTimeLowerBoundMs", () -> 0L, "getPinnedPartitionCount", () -> 1))));
+                                Map.of(
+                                        "getBrokerTimeLowerBoundMs",
+                                        () -> 0L,
+                                        "getPinnedPartitionCount",
+                                        () -> 1,
+                                        "isDraining",
+                                        () -> false))));
     }
 
     /** Every method without a result throws {@link #failure}. */

@@ -38,7 +38,7 @@ class StoreLayoutTest {
                 "test",
                 StoreLayout.listDefinitions(application),
                 name -> new RecordingStore(name, writes),
-                new TaskTime(new InputProgress(new TreeMap<>(), 1)),
+                new TaskTime(new InputProgress(new TreeMap<>(), 1), null),
                 enterScope());
 
         stores.openKeyValueStore(table).put("k", "v");

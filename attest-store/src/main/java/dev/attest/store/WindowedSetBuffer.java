@@ -21,4 +21,9 @@ public interface WindowedSetBuffer extends WindowedSetReader {
      * entries are optional. Commits and maintenance may take place between calls of {@code next}.
      */
     Iterator<byte[]> iterateKeys();
+
+    /** Returns whether the set has never had a pair, and would keep one of any timestamp. */
+    default boolean isUnused() {
+        return false;
+    }
 }

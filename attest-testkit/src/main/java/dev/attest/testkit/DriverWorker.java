@@ -122,6 +122,11 @@ final class DriverWorker {
         return log;
     }
 
+    CompletableFuture<Void> requestStop() {
+        worker.requestStop();
+        return worker.getTermination();
+    }
+
     void kill() {
         log.getConnection().kill();
         fileSystem.kill();

@@ -91,6 +91,8 @@ public final class TestDriver {
         String name = topic.resolveName(APPLICATION_ID);
         Headers allHeaders = new RecordHeaders(headers);
         byte[] keyBytes = topic.keySerde().serializer().serialize(name, allHeaders, key);
+        // The two serializers can share an array.
+        keyBytes = keyBytes == null ? null : keyBytes.clone();
         byte[] valueBytes = topic.valueSerde().serializer().serialize(name, allHeaders, value);
         cluster.append(ProducerRecords.createRecord(name, partition, timestampMs, keyBytes, valueBytes, allHeaders));
     }

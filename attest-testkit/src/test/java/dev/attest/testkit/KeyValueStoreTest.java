@@ -49,7 +49,7 @@ class KeyValueStoreTest {
         List<String> expected = new ArrayList<>();
         for (long timeMs = 0; timeMs < 3_000; timeMs += 5) {
             long nowMs = timeMs;
-            model.keySet().removeIf(key -> expiryTimes.get(key) <= nowMs);
+            model.keySet().removeIf(key -> expiryTimes.get(key) < nowMs);
             List<String> script = new ArrayList<>();
             for (int count = 1 << random.nextInt(6); count > 0; count--) {
                 String key = Integer.toString(random.nextInt(150));

@@ -510,9 +510,10 @@ public final class KafkaLog implements Log {
                                     .toList(),
                             settings.computeMaxRecordBytes(recordMaxMessageBytes(state)),
                             state.getSetting("cleanup.policy").contains("compact"),
-                            state.usesAppendTime()
-                                    ? Long.MAX_VALUE
-                                    : state.getNumber("message.timestamp.after.max.ms")));
+                            state.usesAppendTime() ? Long.MAX_VALUE : state.getNumber("message.timestamp.after.max.ms"),
+                            state.getSetting("cleanup.policy").contains("compact")
+                                    ? state.getNumber("delete.retention.ms")
+                                    : Long.MAX_VALUE));
         });
         return new LogDescription(clusterId, described);
     }

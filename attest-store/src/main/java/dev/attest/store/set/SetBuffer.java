@@ -33,6 +33,7 @@ final class SetBuffer implements WindowedSetBuffer {
 
     private OptionalLong expiryTimeMs = OptionalLong.empty();
     private boolean hasLookups;
+    private boolean hasAdditions;
     private boolean isDropped;
 
     SetBuffer(SetTable table, Memtable memtable, PairHasher hasher, SetState state, long windowSeconds) {
@@ -86,6 +87,7 @@ final class SetBuffer implements WindowedSetBuffer {
             throw new IllegalArgumentException(
                     "timestampSeconds must be from 0 to " + SetState.MAX_TIMESTAMP + ", not " + timestampSeconds);
         }
+        hasAdditions = true;
         if (cursor > 0 && announced.isPair(cursor - 1, key, member)) {
             memtable.addPair(announced, cursor - 1, timestampSeconds);
         } else {
@@ -97,6 +99,11 @@ final class SetBuffer implements WindowedSetBuffer {
     @Override
     public Iterator<byte[]> iterateKeys() {
         return table.iterateKeys();
+    }
+
+    @Override
+    public boolean isUnused() {
+        return !hasAdditions && state.inserted().count() == 0 && state.expiryFloor() == 0;
     }
 
     void setExpiryTimeMs(long timeMs) {
@@ -116,7 +123,10 @@ final class SetBuffer implements WindowedSetBuffer {
 
     /** Returns the state after {@code commit}, which seals the open layer with the entries of {@code added}. */
     SetState advanceState(TableCommit commit, DigestSummary added, boolean hasDigests) {
-        long expiryFloor = state.getMinLiveTimestamp(expiryTimeMs.orElse(commit.streamTimeMs()) / 1000, windowSeconds);
+        // The first writer of a set can have an earlier time than the task, and the floor never decreases.
+        long expiryFloor = state.inserted().count() + added.count() == 0
+                ? state.expiryFloor()
+                : state.getMinLiveTimestamp(expiryTimeMs.orElse(commit.streamTimeMs()) / 1000, windowSeconds);
         BucketLayout buckets = commit.version() == FormatVersion.V1
                 ? null
                 : state.getOrCreateBuckets().advanceTo(expiryFloor, windowSeconds);

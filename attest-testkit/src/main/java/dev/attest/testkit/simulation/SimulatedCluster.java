@@ -66,6 +66,7 @@ public final class SimulatedCluster {
     private IntToLongFunction brokerClocks;
     private long transactionTimeoutMs = 10_000;
     private long maxMarkerDelayMs = 5;
+    private long tombstoneRetentionMs = Long.MAX_VALUE;
 
     public SimulatedCluster(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -151,7 +152,10 @@ public final class SimulatedCluster {
                                 ? leaderOf.applyAsInt(partition.getName().partition())
                                 : -1)
                         .toList();
-                described.put(name, new LogDescription.Topic(topic.id(), leaders, topic.maxRecordBytes()));
+                described.put(
+                        name,
+                        new LogDescription.Topic(topic.id(), leaders, topic.maxRecordBytes())
+                                .withTombstoneRetentionMs(tombstoneRetentionMs));
             }
         }
         return new LogDescription(clusterId, described);
@@ -201,6 +205,11 @@ public final class SimulatedCluster {
     /** Sets the longest time from a transaction's decision to its marker on an available partition. */
     public void setMaxMarkerDelayMs(long maxMarkerDelayMs) {
         this.maxMarkerDelayMs = maxMarkerDelayMs;
+    }
+
+    /** Sets the {@code delete.retention.ms} that descriptions report. */
+    public void setTombstoneRetentionMs(long tombstoneRetentionMs) {
+        this.tombstoneRetentionMs = tombstoneRetentionMs;
     }
 
     /** Sets the wall-clock time, in milliseconds, by broker ID. */

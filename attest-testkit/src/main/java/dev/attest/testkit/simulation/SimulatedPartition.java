@@ -213,6 +213,20 @@ public final class SimulatedPartition {
                 batch -> List.of(Objects.requireNonNull(records.get(batch.baseOffset()))));
     }
 
+    /** Returns how many entries from {@code offset} on, up to {@code limit}, precede a gap at or after {@code firstRequiredOffset}. */
+    int countEntriesBeforeGap(long offset, long firstRequiredOffset, int limit) {
+        int from = findIndex(offset);
+        long expectedOffset = offset;
+        for (int count = 0; count < Math.min(limit, entries.size() - from); count++) {
+            long actualOffset = entries.get(from + count).offset();
+            if (actualOffset > Math.max(expectedOffset, firstRequiredOffset)) {
+                return count;
+            }
+            expectedOffset = actualOffset + 1;
+        }
+        return limit;
+    }
+
     /** Runs {@code waiter} once, after the next change. */
     void addWaiter(Runnable waiter) {
         waiters.add(waiter);

@@ -1,8 +1,10 @@
 package dev.attest.testkit.simulation;
 
 import dev.attest.log.Cursor;
+import dev.attest.log.InputGaps;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
+import dev.attest.log.PositionLostException;
 import dev.attest.store.InputPosition;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -43,7 +45,13 @@ final class SimulatedReader implements LogReader {
 
     @Override
     public Cursor openCursor(TopicPartition partition, InputPosition start, Runnable wakeup) {
-        FetchingCursor cursor = new FetchingCursor(partition, start, wakeup);
+        return openGaplessCursor(partition, start, Long.MAX_VALUE, wakeup);
+    }
+
+    @Override
+    public Cursor openGaplessCursor(
+            TopicPartition partition, InputPosition start, long firstRequiredOffset, Runnable wakeup) {
+        FetchingCursor cursor = new FetchingCursor(partition, start, firstRequiredOffset, wakeup);
         if (cursors.putIfAbsent(partition, cursor) != null) {
             throw new IllegalStateException("partition " + partition + " already has an open cursor on this reader");
         }
@@ -70,6 +78,7 @@ final class SimulatedReader implements LogReader {
 
     private final class FetchingCursor implements Cursor {
         private final TopicPartition partition;
+        private final long firstRequiredOffset;
         private final Runnable wakeup;
         private final Runnable closeAction = this::close;
         private final Queue<Batch> batches = new ArrayDeque<>();
@@ -83,7 +92,8 @@ final class SimulatedReader implements LogReader {
         private @Nullable LogException failure;
         private boolean isClosed;
 
-        FetchingCursor(TopicPartition partition, InputPosition position, Runnable wakeup) {
+        FetchingCursor(TopicPartition partition, InputPosition position, long firstRequiredOffset, Runnable wakeup) {
+            this.firstRequiredOffset = firstRequiredOffset;
             this.partition = partition;
             this.position = position;
             this.wakeup = wakeup;
@@ -190,6 +200,10 @@ final class SimulatedReader implements LogReader {
             }
             leader.validatePosition(position);
             int entryLimit = 1 + (int) cluster.getScheduler().drawLogUniform(MAX_BATCH_ENTRIES);
+            entryLimit = leader.countEntriesBeforeGap(position.offset(), firstRequiredOffset, entryLimit);
+            if (entryLimit == 0) {
+                throw new PositionLostException(InputGaps.describeGap(partition) + "at offset " + position.offset());
+            }
             Batch batch = leader.read(position.offset(), entryLimit);
             return batch == null && endOffset >= 0 ? null : new Fetched(batch, leader);
         }

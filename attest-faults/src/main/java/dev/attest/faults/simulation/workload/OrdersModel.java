@@ -100,7 +100,7 @@ final class OrdersModel implements TaskModel {
         checkStore(state, OrdersApplication.REVENUE, revenue);
         SortedMap<String, Long> liveVisits = new TreeMap<>();
         visits.forEach((customer, entry) ->
-                liveVisits.compute(customer, (key, absent) -> timeMs < entry.expiryMs() ? entry.count() : null));
+                liveVisits.compute(customer, (key, absent) -> timeMs <= entry.expiryMs() ? entry.count() : null));
         checkStore(state, application.visits(), liveVisits);
         windowsByCloseTime.forEach((due, sum) -> TaskModel.checkEqual(
                 sum,
@@ -124,11 +124,12 @@ final class OrdersModel implements TaskModel {
 
     private void followLine(String line, Map<String, Deque<ConsumerRecord<byte[], byte[]>>> queues) {
         String[] fields = line.split("\\|", 4);
-        streamTimeMs = Math.max(streamTimeMs, Long.parseLong(fields[2]));
         long timerMs = timers.isEmpty() ? Long.MAX_VALUE : timers.first().timeMs();
         long windowMs = windowsByCloseTime.isEmpty()
                 ? Long.MAX_VALUE
                 : windowsByCloseTime.firstKey().timeMs();
+        // A handler sees the time at which it is due.
+        streamTimeMs = Math.max(streamTimeMs, Math.min(Long.parseLong(fields[2]), Math.min(timerMs, windowMs)));
         String expected;
         if (Math.min(timerMs, windowMs) <= streamTimeMs) {
             boolean isTimer = timerMs == windowMs ? fields[0].equals("timer") : timerMs < windowMs;
@@ -190,7 +191,7 @@ final class OrdersModel implements TaskModel {
             }
         }
         Visits previous = visits.get(customer);
-        long visitCount = previous == null || previous.expiryMs() <= streamTimeMs ? 1 : previous.count() + 1;
+        long visitCount = previous == null || previous.expiryMs() < streamTimeMs ? 1 : previous.count() + 1;
         visits.put(customer, new Visits(visitCount, streamTimeMs + periodMs));
         expectedSales.add(order.product() + "=" + partition + "," + order.amount() + " at " + timestampMs);
         return List.of(

@@ -1,0 +1,126 @@
+package dev.attest.execution;
+
+import dev.attest.log.Cursor;
+import dev.attest.log.InputGaps;
+import dev.attest.log.PositionLostException;
+import dev.attest.program.ExecutionContext;
+import dev.attest.runtime.Request;
+import dev.attest.store.InputPosition;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table, and passes a gap only while that cannot hide an expired tombstone. Transactions leave gaps between records
+ * too, so a suspected batch is fetched again with a cursor that refuses only those of compaction.
+ */
+final class TableCursor implements Cursor {
+    private final TopicPartition partition;
+    private final ExecutionContext context;
+    private final TableFreshness freshness;
+    private Cursor delegate;
+    private InputPosition position;
+    private boolean isMerged;
+    private boolean isGapless;
+    private long suspicionTimeMs;
+    private @Nullable Batch heldBatch;
+    private @Nullable Request<Long> brokerTime;
+
+    TableCursor(TopicPartition partition, InputPosition start, TableFreshness freshness, ExecutionContext context) {
+        this.partition = partition;
+        this.context = context;
+        this.freshness = freshness;
+        position = start;
+        delegate = context.reader().openCursor(partition, start, context.wakeup());
+    }
+
+    @Override
+    public @Nullable Batch poll() {
+        freshness.renew(position.offset());
+        if (isGapless && !freshness.mayHaveMissedTombstone(suspicionTimeMs)) {
+            switchCursor();
+        }
+        Batch batch = heldBatch != null ? heldBatch : pollDelegate();
+        if (batch == null) {
+            return null;
+        }
+        boolean hasGap =
+                batch.next().offset() - position.offset() > batch.records().size();
+        if (hasGap && !isGapless && freshness.needsCheck() && !admitGap(batch)) {
+            return null;
+        }
+        position = batch.next();
+        return batch;
+    }
+
+    private boolean admitGap(Batch batch) {
+        if (brokerTime == null) {
+            brokerTime = context.queries().requestBrokerTimeMs();
+            heldBatch = batch;
+        }
+        if (!brokerTime.poll()) {
+            return false;
+        }
+        suspicionTimeMs = brokerTime.getResult();
+        brokerTime = null;
+        heldBatch = null;
+        if (freshness.mayHaveMissedTombstone(suspicionTimeMs)) {
+            switchCursor();
+        }
+        return !isGapless;
+    }
+
+    private void switchCursor() {
+        delegate.close();
+        isGapless = !isGapless;
+        delegate = isGapless
+                ? context.reader().openGaplessCursor(partition, position, 0, context.wakeup())
+                : context.reader().openCursor(partition, position, context.wakeup());
+        if (isMerged) {
+            delegate.markMerged();
+        }
+    }
+
+    private @Nullable Batch pollDelegate() {
+        try {
+            return delegate.poll();
+        } catch (PositionLostException e) {
+            if (!String.valueOf(e.getMessage()).contains(InputGaps.describeGap(partition))) {
+                throw e;
+            }
+            throw new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + position.offset()
+                    + ". The task is more than delete.retention.ms behind, so its table can have deleted rows."
+                    + " Run 'attest recover move-input' to load the table again");
+        }
+    }
+
+    @Override
+    public void recycleBatch(Batch batch) {
+        delegate.recycleBatch(batch);
+    }
+
+    @Override
+    public long getEndOffset() {
+        return delegate.getEndOffset();
+    }
+
+    @Override
+    public long getHighWatermark() {
+        return delegate.getHighWatermark();
+    }
+
+    @Override
+    public @Nullable Stall getStall() {
+        return delegate.getStall();
+    }
+
+    @Override
+    public void markMerged() {
+        isMerged = true;
+        delegate.markMerged();
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.attest.worker;
+
+import dev.attest.changelog.UnreadInputSearch;
+import dev.attest.log.Topics;
+import dev.attest.runtime.Scheduling;
+import dev.attest.task.WorkerContext;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the owner of all tasks empty the repartition topics before it stops, because the next version of the application can
+ * lack their processors. No result depends on it: the coordinator removes no stage that has unread records.
+ */
+final class StageDrain {
+    private static final long TIMEOUT_MS = 15_000;
+
+    private final WorkerContext context;
+    private final Scheduling scheduling;
+    private @Nullable UnreadInputSearch search;
+    private long deadlineMs = Long.MAX_VALUE;
+    private long nextSearchMs;
+    private boolean hasEnded;
+
+    StageDrain(WorkerContext context, Scheduling scheduling) {
+        this.context = context;
+        this.scheduling = scheduling;
+    }
+
+    /** Returns whether the worker may leave. */
+    boolean poll() {
+        if (!hasEnded && (!isNeeded() || scheduling.hasReached(deadlineMs) || pollDrained())) {
+            hasEnded = true;
+            closeSearch();
+        }
+        if (hasEnded && !isNeeded()) {
+            context.queries().setDraining(false);
+        }
+        return hasEnded;
+    }
+
+    private boolean isNeeded() {
+        return !context.program().getTopics().managed().isEmpty()
+                && context.monitor().isStarted()
+                && context.monitor().getFault() == null
+                && IntStream.range(0, context.monitor().getChangelog().getPartitionCount())
+                        .mapToObj(context.ownership().control()::getTask)
+                        .flatMap(task -> task.claims().stream())
+                        .allMatch(claim -> claim.value()
+                                .worker()
+                                .equals(context.ownership().worker()));
+    }
+
+    private boolean pollDrained() {
+        if (deadlineMs == Long.MAX_VALUE) {
+            deadlineMs = scheduling.getNowMs() + TIMEOUT_MS;
+            context.queries().setDraining(true);
+            postponeSearch();
+        }
+        if (search == null && scheduling.hasReached(nextSearchMs)) {
+            Topics topics = context.program().getTopics();
+            search = new UnreadInputSearch(context.log(), topics.getChangelog(), topics.managed(), scheduling);
+        }
+        Set<String> unread = search == null ? null : search.poll(topics -> !topics.isEmpty());
+        if (unread != null) {
+            closeSearch();
+            postponeSearch();
+        }
+        return unread != null && unread.isEmpty();
+    }
+
+    /** Lets the records that are already processed commit. */
+    private void postponeSearch() {
+        nextSearchMs = scheduling.getNowMs() + 3 * context.settings().commitIntervalMs();
+    }
+
+    private void closeSearch() {
+        if (search != null) {
+            search.close();
+            search = null;
+        }
+    }
+}

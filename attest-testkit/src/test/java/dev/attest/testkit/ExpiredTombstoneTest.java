@@ -1,0 +1,127 @@
+package dev.attest.testkit;
+
+import static dev.attest.testkit.Fixtures.INPUT;
+import static dev.attest.testkit.Fixtures.OUTPUT;
+import static dev.attest.testkit.Fixtures.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Application;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Processors;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** No join finds a row whose tombstone has expired unread. */
+class ExpiredTombstoneTest {
+    private static final long RETENTION_MS = 120_000;
+    private static final Application JOIN = Application.builder()
+            .addStore(TABLE)
+            .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+            .addInput(Fixtures.createTopic("rows"), Processors.materialize(TABLE))
+            .addInput(
+                    INPUT,
+                    task -> record -> task.getOutput(OUTPUT)
+                            .emit(
+                                    "",
+                                    task.getKeyValueStore(TABLE)
+                                            .scan(null, null)
+                                            .toList()
+                                            .toString()))
+            .build();
+
+    private final Deployment deployment = new Deployment(1, "input", "rows", "output");
+
+    ExpiredTombstoneTest() {
+        deployment.cluster.setTombstoneRetentionMs(RETENTION_MS);
+        writeRow("deleted", "1");
+        writeRow("kept", "1");
+    }
+
+    @Test
+    void longStopHaltsUntilTheTableIsLoadedAgain() {
+        deployment.deploy(JOIN, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.deploy(JOIN, 0);
+        assertThat(joinRecord()).isEmpty();
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("delete.retention.ms");
+
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
+            MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT);
+            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
+        }
+        deployment.settle();
+        deployment.deploy(JOIN, 0);
+        assertThat(joinRecord()).containsExactly("[kept=1, new=2]", "[kept=1, new=2]");
+    }
+
+    @Test
+    void shortStopOfALongIdleTableCausesNoHalt() {
+        deployment.deploy(JOIN, 0);
+        deployment.scheduler.runFor(2 * RETENTION_MS);
+        deployment.killWorker(0);
+        deleteAndCompact(RETENTION_MS / 2);
+        deployment.deploy(JOIN, 0);
+        assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+    }
+
+    @Test
+    void longStopWithoutCompactionCausesNoHalt() {
+        deployment.deploy(JOIN, 0);
+        deployment.killWorker(0);
+        SimulatedTransaction transaction = deployment.cluster.beginTransaction();
+        transaction.append(createRow("deleted", null));
+        transaction.commit();
+        deployment.scheduler.runFor(2 * RETENTION_MS);
+        deployment.deploy(JOIN, 0);
+        assertThat(joinRecord()).containsExactly("[kept=1]");
+    }
+
+    @Test
+    void firstLoadCausesNoHalt() {
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.cluster.setTombstoneRetentionMs(0);
+        deployment.deploy(JOIN, 0);
+        assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+    }
+
+    private void deleteAndCompact(long delayMs) {
+        writeRow("deleted", null);
+        writeRow("new", "1");
+        writeRow("new", "2");
+        deployment.scheduler.runFor(delayMs);
+        SimulatedPartition rows = deployment.cluster.getPartition(new TopicPartition("rows", 0));
+        rows.compact(rows.getOffsets().end(), RETENTION_MS);
+        writeRow("new", "2");
+        rows.compact(rows.getOffsets().end(), RETENTION_MS);
+    }
+
+    private List<String> joinRecord() {
+        deployment.sendToAll("input", "", 1);
+        deployment.settle();
+        return deployment.readValues("output", 0);
+    }
+
+    private void writeRow(String key, String value) {
+        deployment.cluster.append(createRow(key, value));
+    }
+
+    private static ProducerRecord<byte[], byte[]> createRow(String key, String value) {
+        return new ProducerRecord<>(
+                "rows",
+                0,
+                0L,
+                key.getBytes(StandardCharsets.UTF_8),
+                value == null ? null : value.getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,101 @@
+package dev.attest.testkit;
+
+import static dev.attest.testkit.Fixtures.INPUT;
+import static dev.attest.testkit.Fixtures.OUTPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Application;
+import dev.attest.api.Processors;
+import dev.attest.api.Topic;
+import dev.attest.control.UpgradeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+
+/** The rollback of a repartition stage loses no record that is in its topic. */
+class StageRollbackTest {
+    private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final String STAGE_TOPIC = STAGE.resolveName(TestDriver.APPLICATION_ID);
+    private static final Application DIRECT = Application.builder()
+            .addOutput(OUTPUT)
+            .addInput(INPUT, Processors.forward(OUTPUT))
+            .build();
+    private static final Application STAGED = Application.builder()
+            .addOutput(OUTPUT)
+            .addInput(INPUT, Processors.forward(STAGE))
+            .addRepartition(STAGE, Processors.forward(OUTPUT))
+            .build();
+
+    private final Deployment deployment = new Deployment(1, "input", "output", STAGE_TOPIC);
+    private final List<String> expected = new ArrayList<>();
+
+    @Test
+    void lastWorkerEmptiesTheTopicBeforeItStops() {
+        beginRollback();
+        stopUnderLoad();
+        assertEveryResult();
+    }
+
+    @Test
+    void rollbackAfterACrashWaitsUntilTheTopicIsEmptied() {
+        beginRollback();
+        deployment.deploy(DIRECT, 1);
+        deployment.scheduler.runFor(120_000);
+        assertThat(countRunningTasks()).isZero();
+        assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
+                .anyMatch(change -> change.contains(STAGE_TOPIC + " also waits until it has no unread record"));
+        deployment.deploy(STAGED, 1);
+        stopUnderLoad();
+        assertEveryResult();
+    }
+
+    @Test
+    void deletionOfTheTopicEndsTheWait() {
+        beginRollback();
+        deployment.deploy(DIRECT, 1);
+        deployment.cluster.deleteTopic(STAGE_TOPIC);
+        deployment.scheduler.runFor(120_000);
+        assertThat(countRunningTasks()).isEqualTo(Deployment.TASK_COUNT);
+    }
+
+    private void beginRollback() {
+        deployment.deploy(DIRECT, 0, 1);
+        deployment.deploy(STAGED, 0, 1);
+        deployment.deploy(DIRECT, 0);
+        IntStream.range(0, 50).forEach(index -> sendRecords());
+    }
+
+    private void stopUnderLoad() {
+        CompletableFuture<Void> termination = deployment.getWorker(1).requestStop();
+        for (int count = 0; count < 5_000 && !termination.isDone(); count++) {
+            sendRecords();
+        }
+        assertThat(termination).isCompleted();
+        deployment.deploy(DIRECT, 1);
+    }
+
+    private void sendRecords() {
+        String value = "record-" + expected.size();
+        deployment.sendToAll("input", value, expected.size());
+        IntStream.range(0, Deployment.TASK_COUNT).forEach(partition -> expected.add(value));
+        deployment.scheduler.runFor(20);
+    }
+
+    private long countRunningTasks() {
+        return deployment.countRunningTasks(0) + deployment.countRunningTasks(1);
+    }
+
+    private void assertEveryResult() {
+        List<String> actual = IntStream.range(0, Deployment.TASK_COUNT)
+                .boxed()
+                .flatMap(partition -> deployment.readValues("output", partition).stream())
+                .sorted()
+                .toList();
+        assertThat(actual)
+                .hasSameSizeAs(expected)
+                .isEqualTo(expected.stream().sorted().toList());
+    }
+}
