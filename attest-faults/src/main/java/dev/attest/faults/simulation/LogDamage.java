@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.OffsetRange;
@@ -175,6 +176,7 @@ enum LogDamage {
             if (position == null
                     || (matcher.matches() && Long.parseLong(matcher.group("offset")) >= position.offset())) {
                 output.loseTail(result.offset());
+                environment.recorder().record(new Event.OutputTruncated(result.topic(), partition, result.offset()));
                 return;
             }
         }

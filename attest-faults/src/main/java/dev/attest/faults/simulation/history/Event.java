@@ -84,6 +84,9 @@ public sealed interface Event {
     /** The log has lost or changed confirmed data of the tasks in {@code partitions}. */
     record LogDamaged(String kind, List<Integer> partitions) implements Event {}
 
+    /** An output partition has lost its records from {@code offset} on. */
+    record OutputTruncated(String topic, int partition, long offset) implements Event {}
+
     /** The operator has completed the runbook's steps up to the last one, which resumes the tasks. */
     record LogRepaired(boolean hasNewControlTopic) implements Event {}
 

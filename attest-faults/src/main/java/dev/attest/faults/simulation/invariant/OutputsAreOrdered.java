@@ -13,7 +13,12 @@ public final class OutputsAreOrdered implements Invariant {
 
     @Override
     public void check(Event event) {
-        if (event instanceof Event.Committed committed) {
+        if (event instanceof Event.OutputTruncated truncated) {
+            lastOffsets.replaceAll((route, offset) ->
+                    route.topic().equals(truncated.topic()) && route.partition() == truncated.partition()
+                            ? Math.min(offset, truncated.offset() - 1)
+                            : offset);
+        } else if (event instanceof Event.Committed committed) {
             for (ConsumerRecord<byte[], byte[]> output : committed.outputs()) {
                 Route route = new Route(committed.partition(), output.topic(), output.partition());
                 Long previous = lastOffsets.put(route, output.offset());
