@@ -6,4 +6,4 @@ Found by an independent model tester: a task that had failed on its first record
 
 **Fix.** The first fetched record's offset is a position, and the cursor is opened again without gaps after its first batch. That costs one fetch per new input.
 
-**Test.** `FirstPositionTest`.
+**Test.** `FirstPositionTest`, `StoreFailureTest#failedFirstRecordGivesTheInputAPosition`. A test of the trimming on the simulated log passed without the fix, because that log reports its start in a batch of its own.

@@ -9,6 +9,7 @@ import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.Topic;
+import dev.attest.api.TransientException;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.log.Cursor;
 import dev.attest.log.LogDescription;
@@ -87,6 +88,15 @@ class StoreFailureTest {
         assertThat(execution.drain().outputs())
                 .extracting(ProducerRecord::topic)
                 .containsExactly("dead-letters");
+    }
+
+    @Test
+    void failedFirstRecordGivesTheInputAPosition() {
+        Execution execution = startExecution(task -> record -> {
+            throw new TransientException("planned");
+        });
+        assertThatThrownBy(execution::processInput).hasMessageContaining("planned");
+        assertThat(execution.drain().progress().positions()).containsEntry("input", new InputPosition(0, -1));
     }
 
     private Execution startExecution(Function<TaskContext, Processor<String, String>> factory) {

@@ -29,23 +29,4 @@ class FirstPositionTest {
         deployment.settle();
         assertThat(deployment.readControl().getTask(0).halt()).asString().contains("Compaction has removed");
     }
-
-    @Test
-    void trimmingOfAFailedFirstRecordHalts() {
-        IntStream.range(0, 10).forEach(index -> deployment.sendToAll("input", "", 0));
-        deployment.restartWorker(
-                0,
-                Application.builder()
-                        .addOutput(OUTPUT)
-                        .addInput(INPUT, task -> record -> {
-                            throw new IllegalStateException("planned");
-                        })
-                        .build());
-        // Without latency, the log start and the first records arrive in one batch.
-        deployment.getWorker(0).getLog().getConnection().setMaxLatencyMs(0);
-        deployment.settle();
-        input.deleteBefore(5);
-        deployment.deploy(FORWARDING, 0);
-        assertThat(deployment.readControl().getTask(0).halt()).asString().contains("input-0");
-    }
 }

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rollback of a repartition stage loses no record that is in its topic. */
 class StageRollbackTest {
@@ -29,11 +31,13 @@ class StageRollbackTest {
             .addRepartition(STAGE, Processors.forward(OUTPUT))
             .build();
 
-    private final Deployment deployment = new Deployment(1, "input", "output", STAGE_TOPIC);
+    private Deployment deployment = new Deployment(1, "input", "output", STAGE_TOPIC);
     private final List<String> expected = new ArrayList<>();
 
-    @Test
-    void lastWorkerEmptiesTheTopicBeforeItStops() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void lastWorkerEmptiesTheTopicBeforeItStops(long seed) {
+        deployment = new Deployment(seed, "input", "output", STAGE_TOPIC);
         beginRollback();
         stopUnderLoad();
         assertEveryResult();
