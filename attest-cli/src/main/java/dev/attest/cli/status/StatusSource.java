@@ -9,6 +9,8 @@ import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.placement.ClusterStatus;
 import dev.attest.placement.ClusterStatusReader;
+import dev.attest.recovery.RunningWorkerCheck;
+import dev.attest.runtime.BlockingScheduling;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,6 +111,12 @@ public final class StatusSource implements AutoCloseable {
                 throw new IllegalStateException("application " + config.getApplicationId()
                         + " is running: stop these workers first: " + String.join(", ", names));
             }
+            RunningWorkerCheck.findRunningWorker(
+                            source.log, source.applicationId, worker -> true, new BlockingScheduling())
+                    .ifPresent(worker -> {
+                        throw new IllegalStateException("application " + source.applicationId
+                                + " is running: stop worker " + worker + " and all others first");
+                    });
         }
     }
 

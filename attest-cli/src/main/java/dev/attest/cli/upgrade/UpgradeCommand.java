@@ -15,6 +15,7 @@ import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.placement.ClusterStatus;
 import dev.attest.placement.ClusterStatusReader;
+import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
@@ -88,10 +89,19 @@ public final class UpgradeCommand implements Runnable {
             }
             case RELEASE ->
                 writer.appendTombstone(new ControlRecord.LevelHold()).join();
-            case REMOVE ->
-                selectAbsentMembers(control.getRoster().listMembers(), liveWorkers)
-                        .forEach(member -> writer.appendTombstone(member).join());
+            case REMOVE -> removeMembers(selectAbsentMembers(control.getRoster().listMembers(), liveWorkers), writer);
         }
+    }
+
+    private void removeMembers(List<Member> members, ControlWriter writer) {
+        List<WorkerId> workers = members.stream().map(Member::worker).toList();
+        RunningWorkerCheck.findRunningWorker(
+                        writer.log(), connection.createConfig().getApplicationId(), workers::contains, scheduling)
+                .ifPresent(worker -> {
+                    throw new IllegalStateException(
+                            "worker " + worker + " is running, but its heartbeats were delayed. No worker was removed");
+                });
+        members.forEach(member -> writer.appendTombstone(member).join());
     }
 
     private List<Member> selectAbsentMembers(List<Member> members, List<WorkerId> liveWorkers) {
