@@ -52,6 +52,7 @@ public final class VerifiedState {
         }
         this.logStart = logStart;
         this.description = description;
+        evidence.checkResult();
         evidenceWriter = evidence.createWriter();
         claim = barrier.getClaim();
         buffer = store.openWriteBuffer(definitions);

@@ -35,9 +35,10 @@ public final class Resume {
             }
             ControlRecord halt = log.getControl().getTask(partition).halt();
             if (halt != null) {
-                log.applyChange(
-                        "clear the halt of task " + partition,
-                        () -> log.readBack(log.getControlWriter().appendTombstone(halt)));
+                log.applyChange("clear the halt of task " + partition, () -> {
+                    LostCommits.supersedeEvidence(log, partition, policy);
+                    log.readBack(log.getControlWriter().appendTombstone(halt));
+                });
             }
         }
     }

@@ -1,0 +1,159 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.control.ControlReader;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.PublishedOffset;
+import dev.attest.log.Topics;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.LogAudit;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** The changelog loses commits that no checkpoint has. */
+class LostCommitsTest extends RecoveryTestBase {
+    private static final String GROUP_REASON = "which the consumer group names";
+    private static final String OUTPUT_REASON = "whose results are in";
+
+    @Test
+    void groupThatIsAheadHaltsTheTaskUntilItIsResumed() {
+        long outputEnd = getOutput().getOffsets().end();
+        commitAndLoseTail();
+        getOutput().loseTail(outputEnd);
+
+        assertThat(predictHalt()).contains(GROUP_REASON);
+        assertHalts(GROUP_REASON);
+        stopWorker();
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, new ResultPolicy(false, false, true)));
+
+        assertThat(predictHalt()).isNull();
+        assertThat(countResultsOfOneMoreInput()).isEqualTo(3);
+    }
+
+    @Test
+    void outputThatIsAheadHaltsTheTaskWhileTheGroupLags() {
+        var earlierOffsets = Map.copyOf(environment.cluster().getGroupOffsets());
+        commitAndLoseTail();
+        environment.cluster().getGroupOffsets().putAll(earlierOffsets);
+
+        assertThat(predictHalt()).contains(OUTPUT_REASON);
+        assertHalts(OUTPUT_REASON);
+        stopWorker();
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertThat(countResultsOfOneMoreInput())
+                .as("results of the two inputs since the loss")
+                .isEqualTo(2);
+    }
+
+    @Test
+    void outputShowsTheLossOfEveryCommit() {
+        getChangelog().loseTail(0);
+        machine.replaceDisk(StateDisk.createEmpty(1));
+        environment.cluster().getGroupOffsets().clear();
+
+        assertHalts(OUTPUT_REASON);
+    }
+
+    @Test
+    void lossAfterAResumeHaltsAgain() {
+        commitAndLoseTail();
+        assertHalts(OUTPUT_REASON);
+        stopWorker();
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT));
+
+        commitAndLoseTail();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        assertHalts(GROUP_REASON);
+    }
+
+    @Test
+    void resetOffsetsAndOtherProducersHaltNothing() {
+        environment
+                .cluster()
+                .getGroupOffsets()
+                .replaceAll((partition, published) -> new PublishedOffset(published.offset() + 1_000, "attest:?"));
+        ProducerRecord<byte[], byte[]> foreign =
+                new ProducerRecord<>(getOutput().getName().topic(), 0, null, null);
+        environment.cluster().append(foreign);
+        var committed = environment.cluster().beginTransaction();
+        committed.append(foreign);
+        committed.commit();
+        environment.cluster().beginTransaction().append(foreign);
+
+        assertThat(predictHalt()).isNull();
+        machine.setEnabled(true);
+        runFor(10_000);
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
+    @Test
+    void missingEvidenceHaltsNothing() {
+        environment.cluster().getGroupOffsets().clear();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void auditPredictsTheHaltForTrimmedInput() {
+        producer.appendToAll();
+        assertThat(predictHalt()).isNull();
+        SimulatedPartition partition = environment.getPartition(input, 0);
+        partition.deleteBefore(partition.getOffsets().end());
+
+        assertThat(predictHalt()).contains("is outside the range");
+        assertHalts("is outside the range");
+    }
+
+    /** Processes one input, and then restores the earlier changelog and disk. */
+    private void commitAndLoseTail() {
+        StateDisk earlierDisk = machine.getDisk().copy(2);
+        long changelogEnd = getChangelog().getOffsets().end();
+        assertThat(countResultsOfOneMoreInput()).isPositive();
+        stopWorker();
+        getChangelog().loseTail(changelogEnd);
+        machine.replaceDisk(earlierDisk);
+    }
+
+    private void assertHalts(String expectedReason) {
+        assertThat(countResultsOfOneMoreInput()).as("results after the loss").isZero();
+        assertThat(fleet.listCopies(0)).singleElement().satisfies(copy -> {
+            assertThat(copy.phase()).isEqualTo(PhaseName.HALTED);
+            assertThat(copy.verdict().reason()).contains(expectedReason);
+        });
+    }
+
+    private String predictHalt() {
+        Topics topics = environment.getTopics();
+        BlockingScheduling scheduling = new BlockingScheduling(scheduler, () -> scheduler.runFor(5));
+        try (ChangelogSource source =
+                        new ChangelogSource(environment.cluster().connect(), topics.applicationId(), () -> scheduling);
+                ControlReader control = new ControlReader(source.getLog(), topics.getControl(), scheduling);
+                LogAudit audit =
+                        new LogAudit(source, control, environment.cluster().describeTopics(topics.listAll()))) {
+            scheduling.waitUntil("the control topic", () -> {
+                control.poll(partition -> {});
+                return control.isCaughtUp();
+            });
+            return audit.findHaltReason(0);
+        }
+    }
+
+    private SimulatedPartition getChangelog() {
+        return environment.getPartition(environment.getTopics().getChangelog(), 0);
+    }
+
+    private SimulatedPartition getOutput() {
+        return environment.getPartition(environment.getTopics().outputs().get(0), 0);
+    }
+}
