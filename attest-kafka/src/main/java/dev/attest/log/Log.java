@@ -133,6 +133,12 @@ public interface Log extends AutoCloseable {
     /** Fetches once with {@code read_uncommitted}, from the batch that holds {@code offset}. Deleted offsets are skipped. */
     CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset);
 
+    /**
+     * Finds the elections after leader epoch {@code sinceEpoch}. A log can lose its tail only at an election. Of those at
+     * or below {@code minOffset}, all but one can be omitted.
+     */
+    CompletableFuture<LeaderChanges> findLeaderChanges(TopicPartition partition, int sinceEpoch, long minOffset);
+
     /** Returns whether a transaction coordinator knows {@code producerId} as that of a session of this application. */
     CompletableFuture<Boolean> isSessionProducer(long producerId);
 

@@ -50,6 +50,11 @@ public final class MigrationReader implements AutoCloseable {
         return attempt == null ? -1 : attempt.reader().getPosition();
     }
 
+    /** Returns whether an attempt uses the reader's only cursor on the partition. */
+    public boolean isReading() {
+        return attempt != null;
+    }
+
     /** Starts or continues an attempt, and returns whether it has ended. Throws if the copy or the log is damaged. */
     public boolean advance() {
         if (attempt == null && host.getNowMs() >= nextCheckMs) {

@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.ChainMonitor;
 import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
@@ -49,6 +50,7 @@ final class ActiveTask implements Participant {
     private final TopicPartition changelog;
     private final ChangelogRepair repair;
     private final MigrationReader migration;
+    private final ChainMonitor chainMonitor;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final TaskHost host;
@@ -90,6 +92,7 @@ final class ActiveTask implements Participant {
         Changelog source = new Changelog(changelog, context.log(), host.getChangelogReader(), host);
         repair = new ChangelogRepair(state, source, context, host);
         migration = MigrationReader.createForMigration(store, source, host);
+        chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         CommitPoint last = store.getLastCommit();
         InputProgress progress = last == null
@@ -144,11 +147,12 @@ final class ActiveTask implements Participant {
     boolean processInput() {
         checkStore();
         if (repair.pollTruncation()) {
+            chainMonitor.close();
             migration.close();
             enlistForRepair();
             return true;
         }
-        migration.advance();
+        readChangelog();
         store.setInputLag(execution.getInputLag());
         if (!Backpressure.admitWrite(store, host)) {
             return false;
@@ -168,6 +172,15 @@ final class ActiveTask implements Participant {
             host.getCommitCycle().markCaughtUp(changelog.partition(), this);
         }
         return true;
+    }
+
+    private void readChangelog() {
+        if (!chainMonitor.isReading()) {
+            migration.advance();
+        }
+        if (!migration.isReading()) {
+            chainMonitor.advanceChecks(store.getLastCommit());
+        }
     }
 
     private void processGrantedSlices() {
@@ -380,6 +393,7 @@ final class ActiveTask implements Participant {
         isAbandoned = true;
         repair.close();
         migration.close();
+        chainMonitor.close();
         execution.close();
         if (isStoreUsable) {
             buffer.discardOpenLayer();

@@ -2,6 +2,7 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
+import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -392,6 +393,14 @@ public final class KafkaLog implements Log {
                                 .orElseGet(() -> getOffsets(partition)
                                         .thenApply(range -> new BatchPage(
                                                 List.of(), Math.max(offset, range.start()), range.end())))));
+    }
+
+    @Override
+    public CompletableFuture<LeaderChanges> findLeaderChanges(
+            TopicPartition partition, int sinceEpoch, long minOffset) {
+        return Futures.translateFailure(
+                "find the leader epochs of " + partition,
+                () -> LeaderEpochLookup.findLeaderChanges(requests, partition, sinceEpoch, minOffset));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.attest.testkit.simulation;
 
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
+import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -235,6 +236,15 @@ public final class SimulatedLog implements Log {
                 new Route(Route.Kind.ADMIN, partition),
                 DELIVERY_TIMEOUT_MS,
                 createLeaderHandler(partition, leader -> leader.readBatches(offset)));
+    }
+
+    @Override
+    public CompletableFuture<LeaderChanges> findLeaderChanges(
+            TopicPartition partition, int sinceEpoch, long minOffset) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, leader -> leader.findLeaderChanges(sinceEpoch)));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.attest.testkit.simulation;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
 import dev.attest.log.Cursor;
+import dev.attest.log.LeaderChanges;
 import dev.attest.log.LogException;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
@@ -225,6 +226,14 @@ public final class SimulatedPartition {
             expectedOffset = actualOffset + 1;
         }
         return limit;
+    }
+
+    LeaderChanges findLeaderChanges(int sinceEpoch) {
+        return new LeaderChanges(
+                leaderEpoch,
+                List.copyOf(epochStartOffsets
+                        .tailMap(sinceEpoch, /* inclusive= */ false)
+                        .values()));
     }
 
     /** Runs {@code waiter} once, after the next change. */
