@@ -16,6 +16,7 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.IdStyle;
 import dev.attest.harness.load.Workload;
+import dev.attest.program.FailurePolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.junit.jupiter.api.AutoClose;
@@ -86,6 +88,7 @@ class ChaosIT {
 
             ClientHistory history;
             CheckReport report;
+            boolean expectsCallTimeout;
             try (FaultInjector injector = new FaultInjector(brokers, job, workers, 128 + 15);
                     RecordingReader reader = new RecordingReader(servers, job.getOutputTopic());
                     RecordedLoad load = new RecordedLoad(servers, job.getInputTopic(), WORKLOAD, EVENTS_PER_SECOND)) {
@@ -94,6 +97,7 @@ class ChaosIT {
                     runRound(injector, reader, random);
                     System.out.println("Round " + round + ": " + job.checkResults());
                 }
+                expectsCallTimeout = injector.hasExceededCallTimeout();
                 List<Send> sends = load.stopAndResend();
                 report = job.checkResults();
                 history = new ClientHistory(sends, reader.readToEnd());
@@ -103,7 +107,11 @@ class ChaosIT {
 
             checkClientHistory(job, history, report, new RecordingReader(servers, job.getOutputTopic()).readToEnd());
             checkChangelog(brokers.cluster(), job);
-            checkDisks(job);
+            checkDisks(
+                    job,
+                    halt -> expectsCallTimeout
+                            && (halt.contains("the call has not returned for twice")
+                                    || halt.contains(FailurePolicy.HOLD_REASON)));
         }
     }
 
@@ -196,7 +204,11 @@ class ChaosIT {
 
     /** Promise 4: no worker discarded files, and each checkpoint that the last kill left is a state of the log. */
     static void checkDisks(PaymentsJob job) {
-        job.requireNoWipe();
+        checkDisks(job, halt -> false);
+    }
+
+    private static void checkDisks(PaymentsJob job, Predicate<String> isExpectedHalt) {
+        job.requireNoWipe(isExpectedHalt);
         for (int index = 0; index < job.getWorkerCount(); index++) {
             var audit = job.runCommand("verify", "--deep", "--state-directory=" + job.getStateDirectory(index));
             assertThat(audit.output()).as(audit.errors()).contains("task directories match the log");

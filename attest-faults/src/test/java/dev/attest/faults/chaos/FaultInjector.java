@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
@@ -32,6 +33,7 @@ final class FaultInjector implements AutoCloseable {
 
     private final ProxiedCluster brokers;
     private final PaymentsJob job;
+    private final AtomicLong longestHangMs = new AtomicLong();
     private final List<ChildProcess> workers;
     private final int expectedExitCode;
     private final List<Lock> workerLocks;
@@ -227,9 +229,16 @@ final class FaultInjector implements AutoCloseable {
     }
 
     private void hangProcessor(int index, int durationMs) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
         Path trigger = Files.createFile(HangingPayments.getTriggerFile(job.getStateDirectory(index)));
         Thread.sleep(durationMs);
         Files.delete(trigger);
+        longestHangMs.accumulateAndGet((System.nanoTime() - startNanos) / 1_000_000, Math::max);
+    }
+
+    /** Returns whether a processor has hung for so long that its call is abandoned. */
+    boolean hasExceededCallTimeout() {
+        return longestHangMs.get() >= 2L * ChaosIT.PROGRESS_TIMEOUT_MS;
     }
 
     private void holdMessages(Action action, Predicate<Request> filter, int durationMs) throws InterruptedException {

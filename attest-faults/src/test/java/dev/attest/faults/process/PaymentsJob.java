@@ -285,7 +285,15 @@ public final class PaymentsJob implements AutoCloseable {
 
     /** Asserts that no worker has ever deleted a task's files or halted one. */
     public void requireNoWipe() {
-        workers.forEach(worker -> assertThat(worker.readLog()).doesNotContain("deleting the local state", ": HALT:"));
+        requireNoWipe(halt -> false);
+    }
+
+    public void requireNoWipe(Predicate<String> isExpectedHalt) {
+        workers.forEach(worker -> assertThat(worker.readLog()
+                        .lines()
+                        .filter(line -> line.contains("deleting the local state")
+                                || (line.contains(": HALT:") && !isExpectedHalt.test(line))))
+                .isEmpty());
     }
 
     @Override
