@@ -28,11 +28,21 @@ public interface TransactionWriter extends AutoCloseable {
     /**
      * Commits one transaction, which has at least one changelog record. At most one call is in flight. Each of its
      * waits ends after {@code delivery.timeout.ms}. After a failure the outcome is unknown and the writer is unusable.
+     * After a success the transaction commits in every partition, even if Kafka has lost an earlier decision.
      *
+     * @param tasks the shares of {@code outputs} in order, of which each gets an {@link OutputIndex}
      * @return the offset of each of {@code changelogRecords}
      */
     CompletableFuture<long[]> commit(
-            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords);
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            List<TaskOutputs> tasks);
+
+    /** Commits a transaction without output indexes. */
+    default CompletableFuture<long[]> commit(
+            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
+        return commit(outputs, changelogRecords, List.of());
+    }
 
     /** Returns whether the session should replace this writer, whose commits fail once its producer epochs run out. */
     default boolean isNearLastEpoch() {

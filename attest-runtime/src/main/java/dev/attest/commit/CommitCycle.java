@@ -180,6 +180,10 @@ public final class CommitCycle implements AutoCloseable {
             fetchNow();
             return needsStep;
         }
+        for (TearRepair repair = session.takeRepair(); repair != null; repair = session.takeRepair()) {
+            enlist(repair, 0);
+            requestCommit();
+        }
         needsStep |= !arrivals.getTasks().isEmpty() && sealArrivals(session);
         if (committer.hasRegularTransaction()) {
             return needsStep;

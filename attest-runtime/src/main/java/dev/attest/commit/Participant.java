@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
@@ -12,11 +13,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A running task, as the {@link Committer} sees it. */
 public interface Participant {
-    /** A task's share of one transaction. {@code parts} are the changelog records of {@code record}. */
+    /**
+     * A task's share of one transaction. {@code parts} are the changelog records of {@code record}. The share that repairs a torn
+     * transaction has {@code repair} instead of {@code record}, and can have no parts.
+     */
     record Share(
             Collection<ProducerRecord<byte[], byte[]>> outputs,
-            CommitRecord record,
-            List<ProducerRecord<byte[], byte[]>> parts) {}
+            @Nullable CommitRecord record,
+            List<ProducerRecord<byte[], byte[]>> parts,
+            @Nullable TaskOutputs repair) {
+        public Share(
+                Collection<ProducerRecord<byte[], byte[]>> outputs,
+                CommitRecord record,
+                List<ProducerRecord<byte[], byte[]>> parts) {
+            this(outputs, record, parts, null);
+        }
+    }
 
     /** Returns the changelog records that carry {@code record}. */
     static List<ProducerRecord<byte[], byte[]>> encodeRecord(

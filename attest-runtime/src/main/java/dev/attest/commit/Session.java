@@ -1,8 +1,11 @@
 package dev.attest.commit;
 
+import dev.attest.changelog.Tear;
 import dev.attest.log.Log;
 import dev.attest.runtime.Scheduling;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
     private final Rotation rotation = new Rotation();
+    private final Queue<TearRepair> repairs = new ArrayDeque<>();
     private Producers producers;
     private @Nullable String endReason;
 
@@ -51,6 +55,23 @@ public final class Session {
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
         return producers.getNextWriter().commit(outputs, changelogRecords);
+    }
+
+    /** Like {@link #commit}, for the repair of {@code tear}. */
+    public CompletableFuture<?> commitRepair(Tear tear) {
+        return producers.getNextWriter().commit(tear.outputs(), tear.parts(), List.of(tear.describeOutputs()));
+    }
+
+    /** Adds the repair of {@code tear} to the next transaction of the {@link CommitCycle}. Only a success completes the result. */
+    public CompletableFuture<?> enlistRepair(Tear tear) {
+        TearRepair repair = new TearRepair(tear);
+        repairs.add(repair);
+        return repair.getResult();
+    }
+
+    @Nullable
+    TearRepair takeRepair() {
+        return repairs.poll();
     }
 
     Producers getProducers() {

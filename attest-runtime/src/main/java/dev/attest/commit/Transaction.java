@@ -1,6 +1,7 @@
 package dev.attest.commit;
 
 import dev.attest.log.PackedRecords;
+import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
@@ -12,11 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction in flight. Its records become {@link CommittedRecord}s only after Kafka has confirmed it. */
 final class Transaction {
-    private record Member(CommitRecord record, int firstPartIndex) {}
+    private record Member(@Nullable CommitRecord record, int firstPartIndex) {}
 
     private final Map<Participant, Member> members;
     private final TransactionWriter writer;
@@ -31,6 +33,7 @@ final class Transaction {
             Map<Participant, Member> members,
             PackedRecords outputs,
             List<ProducerRecord<byte[], byte[]>> parts,
+            List<TaskOutputs> tasks,
             TransactionWriter writer,
             Scheduling scheduling) {
         this.members = members;
@@ -40,7 +43,7 @@ final class Transaction {
         lastProgressMs = startMs;
         throttledMsAtStart = writer.getThrottledMs();
         acknowledgedBatchCount = writer.getAcknowledgedBatchCount();
-        result = scheduling.watch(writer.commit(outputs, parts));
+        result = scheduling.watch(writer.commit(outputs, parts, tasks));
     }
 
     /** Seals {@code participants} and starts their commit. Returns null if none of them has a share. */
@@ -49,17 +52,26 @@ final class Transaction {
         Map<Participant, Member> members = new LinkedHashMap<>();
         List<Collection<ProducerRecord<byte[], byte[]>>> outputs = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
+        List<TaskOutputs> tasks = new ArrayList<>();
         for (Participant participant : participants) {
             Participant.Share share = participant.seal();
             if (share != null) {
                 members.put(participant, new Member(share.record(), parts.size()));
-                outputs.add(share.outputs());
+                PackedRecords own = PackedRecords.concatenate(List.of(share.outputs()));
+                if (share.repair() != null) {
+                    tasks.add(share.repair());
+                } else if (!own.isEmpty()) {
+                    ProducerRecord<byte[], byte[]> part = share.parts().get(0);
+                    tasks.add(new TaskOutputs(
+                            new TopicPartition(part.topic(), part.partition()), own.countByPartition(), List.of()));
+                }
+                outputs.add(own);
                 parts.addAll(share.parts());
             }
         }
         return members.isEmpty()
                 ? null
-                : new Transaction(members, PackedRecords.concatenate(outputs), parts, writer, scheduling);
+                : new Transaction(members, PackedRecords.concatenate(outputs), parts, tasks, writer, scheduling);
     }
 
     boolean contains(Participant participant) {
@@ -101,8 +113,11 @@ final class Transaction {
         if (failure == null) {
             long[] offsets = result.join();
             members.keySet().forEach(participant -> participant.onOutputsCommitted(writer));
-            members.forEach((participant, member) ->
-                    participant.onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()])));
+            members.forEach((participant, member) -> {
+                if (member.record() != null) {
+                    participant.onCommitted(new CommittedRecord(member.record(), offsets[member.firstPartIndex()]));
+                }
+            });
             listener.onCommit(getElapsedMs(nowMs), members.size(), outputs.size());
             outputs.releaseArrays();
         }

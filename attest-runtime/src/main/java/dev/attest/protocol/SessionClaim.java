@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.changelog.Tear;
 import dev.attest.commit.Session;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Claim;
@@ -40,6 +41,7 @@ public final class SessionClaim {
     /** The claims below this offset were known at the append, so they are earlier ones. */
     private final long knownPosition;
 
+    private CompletableFuture<?> repair = CompletableFuture.completedFuture(null);
     private boolean hasPolled;
     private boolean isReadBack;
     private boolean isAwaitingRelease;
@@ -142,6 +144,12 @@ public final class SessionClaim {
         return poll() == Status.EXCLUSIVE ? new ExclusiveClaim(this) : null;
     }
 
+    /** Commits the repair of {@code tear} under this exclusive claim, whose release waits for it. Only a success completes the result. */
+    CompletableFuture<?> commitRepair(Tear tear) {
+        repair = scheduling.watch(session.enlistRepair(tear));
+        return repair;
+    }
+
     /** Returns whether an earlier claim has neither been released nor revoked. The coordinator bounds that wait. */
     public boolean isAwaitingRelease() {
         return isAwaitingRelease;
@@ -175,7 +183,7 @@ public final class SessionClaim {
      */
     public boolean release() {
         if (release == null) {
-            if (!renewable.stopRenewals()) {
+            if ((!repair.isDone() && poll() != Status.FAILED) || !renewable.stopRenewals()) {
                 return false;
             }
             release = session.hasEnded()

@@ -3,6 +3,8 @@ package dev.attest.protocol;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.changelog.Tear;
+import dev.attest.changelog.TearCheck;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Request;
@@ -11,6 +13,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,8 @@ public final class Verifier {
 
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
+    private @Nullable TearCheck tearCheck;
+    private @Nullable CompletableFuture<?> repair;
     private long lastProgressMs;
     private long observedProgressCount;
     private String awaited = "";
@@ -119,6 +124,9 @@ public final class Verifier {
             waitFor("the check of the topic IDs");
             return null;
         }
+        if (!pollTearCheck(passed)) {
+            return null;
+        }
         EvidenceVerification.Status status = evidence.poll(passed);
         if (status != EvidenceVerification.Status.ENDED) {
             hasFailed = status == EvidenceVerification.Status.OBSOLETE;
@@ -141,6 +149,31 @@ public final class Verifier {
         claim.getTrace().recordStep(AcquisitionTrace.Step.VERIFIED);
         return new VerifiedState(
                 passed, follower, definitions, offsets.getResult().start(), monitor.getDescription(), evidence);
+    }
+
+    /** Returns true once the task is known to have no torn transaction. A repair ends the attempt, so that the next one verifies it. */
+    private boolean pollTearCheck(PassedBarrier passed) {
+        if (tearCheck == null) {
+            CommitPoint last = follower.getCopy().getLastCommit();
+            tearCheck = new TearCheck(changelog, last == null ? 0 : last.offset(), passed.getOffset());
+        }
+        if (!tearCheck.poll()) {
+            waitFor(tearCheck.describeWait());
+            return false;
+        }
+        Tear tear = tearCheck.getTear();
+        if (tear != null) {
+            if (repair == null) {
+                tear.requireExactRepair();
+                LOGGER.warn(
+                        "Task {}: {}. Committing its aborted records again",
+                        changelog.partition().partition(),
+                        tear.description());
+                repair = claim.commitRepair(tear);
+            }
+            hasFailed = repair.isDone();
+        }
+        return tear == null;
     }
 
     private void waitFor(String description) {

@@ -2,6 +2,8 @@ package dev.attest.recovery;
 
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.Tear;
+import dev.attest.changelog.TearCheck;
 import dev.attest.commit.Participant;
 import dev.attest.commit.Session;
 import dev.attest.control.Agreement;
@@ -23,6 +25,7 @@ import dev.attest.runtime.RandomIds;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import java.util.List;
@@ -41,6 +44,11 @@ final class OperatorSession implements AutoCloseable {
     private final CommitChain chain;
 
     OperatorSession(DamagedLog log, int partition) {
+        this(log, partition, /* acceptsLoss= */ false);
+    }
+
+    /** With {@code acceptsLoss}, the repair of a torn transaction may omit the records that Kafka has deleted. */
+    OperatorSession(DamagedLog log, int partition, boolean acceptsLoss) {
         this.log = log;
         changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
         Log writingLog = log.getWritingLog();
@@ -51,7 +59,7 @@ final class OperatorSession implements AutoCloseable {
                 new OwnershipContext(view.operator(), view, log.getControlWriter(), new Fencer(writingLog));
         claim = new SessionClaim(view.createPlacement(partition), session, createId(), context, log.getScheduling());
         try {
-            barrier = passBarrier();
+            barrier = passBarrierAfterRepair(acceptsLoss);
             chain = new CommitChain(
                     log.findLastCommit(partition, barrier.getOffset() + 1),
                     barrier.getOffset(),
@@ -67,6 +75,34 @@ final class OperatorSession implements AutoCloseable {
 
     private UUID createId() {
         return RandomIds.createId(log.getEnvironment().getRandom());
+    }
+
+    private PassedBarrier passBarrierAfterRepair(boolean acceptsLoss) {
+        PassedBarrier passed = passBarrier();
+        int partition = changelog.partition();
+        CommittedRecord last = log.getSource()
+                .findLastCommit(partition, passed.getOffset() + 1, ChangelogSource.UnreadableRecords.SKIP);
+        TearCheck check = new TearCheck(
+                log.getSource().openChangelog(partition), last == null ? 0 : last.offset(), passed.getOffset());
+        log.waitUntil("the markers of the last transaction of task " + partition, check::poll);
+        Tear tear = check.getTear();
+        if (tear == null) {
+            return passed;
+        }
+        if (!acceptsLoss) {
+            tear.requireExactRepair();
+        }
+        try {
+            log.waitForResult("the repair of a transaction in " + changelog, session.commitRepair(tear));
+        } catch (RuntimeException e) {
+            session.end("the repair failed");
+            throw e;
+        }
+        log.printLine("Task " + partition + ": " + tear.description() + ". Committed its aborted records again"
+                + (tear.losses().isEmpty()
+                        ? "."
+                        : ", but Kafka has deleted " + String.join(", and ", tear.losses()) + "."));
+        return passBarrier();
     }
 
     private PassedBarrier passBarrier() {

@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,9 @@ final class FakeWriter implements TransactionWriter {
 
     @Override
     public CompletableFuture<long[]> commit(
-            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> parts) {
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> parts,
+            List<TaskOutputs> tasks) {
         if (!commit.isDone() || isClosed) {
             throw new IllegalStateException("the writer is in use or closed");
         }

@@ -3,6 +3,7 @@ package dev.attest.cli.recover;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.program.RecordId;
+import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Diagnosis;
 import dev.attest.recovery.MoveInput;
@@ -29,7 +30,7 @@ public final class RecoverCommand implements Callable<Integer> {
             arity = "0..1",
             paramLabel = "ACTION",
             description =
-                    "retry, skip, dead-letter, resume, set-aside, reseed, move-input, repin or unpin-windows. Without one, only reports.")
+                    "retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows. Without one, only reports.")
     String action = "";
 
     @Mixin
@@ -129,12 +130,13 @@ public final class RecoverCommand implements Callable<Integer> {
                             topic == null || offset == null ? Map.of() : Map.of(topic, offset),
                             keepsOffsets,
                             policy);
+                case "complete-transaction" -> CompleteTransaction.commitRemainders(log, log.selectHalted(partitions));
                 case "repin" -> Repin.replaceIdentity(log);
                 case "unpin-windows" -> Repin.unpinWindows(log);
                 default ->
                     throw new IllegalArgumentException(
                             "unknown action '" + action
-                                    + "': expected retry, skip, dead-letter, resume, set-aside, reseed, move-input, repin or unpin-windows");
+                                    + "': expected retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows");
             }
             log.printSummary();
         }

@@ -25,6 +25,7 @@ enum Fault {
     PEER_FIREWALL(3, true, (faults, machine) -> faults.network().blockPeers(machine)),
     LEADER_OUTAGE(2, true, (faults, machine) -> faults.network().removeLeaders()),
     UNREPLICATED_ABORT(2, true, (faults, machine) -> faults.network().pauseTransactionLog(machine)),
+    TORN_TRANSACTION(2, true, (faults, machine) -> faults.network().tearTransactions()),
     OPEN_CHANGELOG_TRANSACTION(1, false, (faults, machine) -> faults.network().holdChangelogTransaction()),
     CONTROL_COMPACTION(2, true, (faults, machine) -> faults.network().compactControl()),
     TOMBSTONE_EXPIRY(1, true, (faults, machine) -> faults.network().expireTombstones()),

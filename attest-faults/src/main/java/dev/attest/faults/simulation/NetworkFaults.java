@@ -14,6 +14,7 @@ import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import dev.attest.worker.WorkerStatus;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -118,6 +119,26 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
                 process.getConnection().setPaused(false);
             }
         });
+    }
+
+    /** Lets coordinators decide the next transactions both ways, so that a repair can be torn too. */
+    void tearTransactions() {
+        // The evidence in a repartition topic lasts for the truncation delay.
+        if (!Collections.disjoint(
+                        environment.getTopics().managed(),
+                        environment.getTopics().outputs())
+                && environment.scenario().settings().truncationDelayMs()
+                        < Duration.ofHours(1).toMillis()) {
+            return;
+        }
+        SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
+        for (int count = getScheduler().getRandom().nextInt(1, 4); count > 0; count--) {
+            long salt = environment.drawSeed();
+            transactionLog.tearTransaction(new SimulatedTransactionLog.Conflict(
+                    getScheduler().drawChance(0.5),
+                    partition -> new SplittableRandom(salt + partition.hashCode()).nextBoolean()));
+        }
+        schedule.undoLater(transactionLog::cancelTears);
     }
 
     /** Holds the last stable offset of a changelog partition below later commits. */

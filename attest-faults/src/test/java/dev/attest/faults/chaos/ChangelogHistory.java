@@ -1,6 +1,7 @@
 package dev.attest.faults.chaos;
 
 import dev.attest.control.WireReader;
+import dev.attest.log.OutputIndex;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecordDecoder;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /** The barriers and the committed commit records of one task's changelog, from its start. */
 record ChangelogHistory(int partition, List<Entry> entries) {
@@ -22,9 +24,15 @@ record ChangelogHistory(int partition, List<Entry> entries) {
         Map<Integer, CommitRecordDecoder> decoders = new TreeMap<>();
         for (ConsumerRecord<byte[], byte[]> record : records) {
             List<Entry> entries = histories
-                    .computeIfAbsent(record.partition(), index -> new ChangelogHistory(index, new ArrayList<>()))
+                    .computeIfAbsent(record.partition(), number -> new ChangelogHistory(number, new ArrayList<>()))
                     .entries();
             if (Arrays.equals(record.key(), "anchor".getBytes(StandardCharsets.UTF_8))) {
+                continue;
+            }
+            OutputIndex index = OutputIndex.decodeRecord(
+                    new TopicPartition(record.topic(), record.partition()), record.key(), record.value());
+            if (index != null) {
+                adoptRepeatedCommit(entries, index);
                 continue;
             }
             if (record.key() != null) {
@@ -42,6 +50,16 @@ record ChangelogHistory(int partition, List<Entry> entries) {
             }
         }
         return List.copyOf(histories.values());
+    }
+
+    /** A repair repeats a commit record with its former claim, directly after the barrier of its own claim. */
+    private static void adoptRepeatedCommit(List<Entry> entries, OutputIndex index) {
+        Entry last = entries.get(entries.size() - 1);
+        if (!index.repairedTransactions().isEmpty() && last.commit() != null) {
+            long claimOffset =
+                    entries.stream().mapToLong(Entry::claimOffset).max().orElseThrow();
+            entries.set(entries.size() - 1, new Entry(last.offset(), claimOffset, last.commit()));
+        }
     }
 
     /**

@@ -1,26 +1,37 @@
 package dev.attest.faults.log;
 
+import static dev.attest.faults.log.LogFixture.createRecord;
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.Tear;
+import dev.attest.changelog.TearCheck;
 import dev.attest.faults.chaos.ProxiedCluster;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.proxy.ProxyRule;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
+import dev.attest.log.LogReader;
+import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
+import dev.attest.runtime.BlockingScheduling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -137,6 +148,139 @@ class UnreplicatedCoordinatorIT {
     }
 
     @Test
+    void fenceCompletesALostCommitThatHasAMarker() {
+        ProxyRule heldCommit = holdCommitRequest(() -> fixture.commit(writer, "2"));
+        loseDecisionAfterChangelogMarker(heldCommit::close, writer::close);
+
+        fixture.waitFor(log.fence(sessionId));
+
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("1", "2");
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+    }
+
+    @Test
+    void ownerDoesNotCommitAfterALostAbortThatHasAMarker() {
+        List<CompletableFuture<long[]>> commits = new ArrayList<>();
+        ProxyRule heldCommit = holdCommitRequest(() -> commits.add(fixture.commit(writer, "2")));
+        Log successor = fixture.openLog();
+        loseDecisionAfterChangelogMarker(
+                () -> {
+                    var unused = successor.fence(sessionId);
+                },
+                successor::close);
+
+        heldCommit.close();
+
+        assertThatThrownBy(() -> fixture.waitFor(commits.get(0))).hasMessageContaining("is aborted at offset");
+        fixture.waitFor(log.fence(sessionId));
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("1");
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1");
+    }
+
+    /** The commit request succeeds at its first attempt, at the same broker as before. */
+    @Test
+    void commitAfterUnnoticedElectionsCountsOnlyWithItsMarkers() {
+        electCoordinator(1);
+        electCoordinator(0);
+        List<CompletableFuture<long[]>> commits = new ArrayList<>();
+        ProxyRule heldCommit = holdCommitRequest(() -> commits.add(fixture.commit(writer, "2")));
+        TransactionDescription session = describeSession();
+        int coordinatorEpoch = getResult(
+                        admin.describeProducers(List.of(fixture.getOutput(0))).partitionResult(fixture.getOutput(0)))
+                .activeProducers()
+                .get(0)
+                .coordinatorEpoch()
+                .orElseThrow();
+        getResult(admin.abortTransaction(new AbortTransactionSpec(
+                        fixture.getOutput(0),
+                        session.producerId(),
+                        (short) (session.producerEpoch() + 1),
+                        coordinatorEpoch))
+                .all());
+
+        heldCommit.close();
+
+        assertThatThrownBy(() -> fixture.waitFor(commits.get(0))).hasMessageContaining("is aborted at offset");
+    }
+
+    /** The large commit leaves the writer's search offset far behind, and the other task's record shifts the sequence numbers. */
+    @Test
+    void transactionThatAnotherClientTearsIsFoundAndRepaired() {
+        TopicPartition output = fixture.getOutput(0);
+        TopicPartition changelog = fixture.getChangelog(0);
+        fixture.waitFor(writer.commit(
+                Collections.nCopies(300_000, createRecord(output, "")), List.of(createRecord(changelog, "large"))));
+        fixture.waitFor(log.deleteRecords(output, 300_002));
+        ProxyRule heldCommit = holdCommitRequest(() -> writer.commit(
+                Stream.of("other", "2", "3")
+                        .map(value -> createRecord(output, value))
+                        .toList(),
+                List.of(createRecord(changelog, "2")),
+                List.of(
+                        new TaskOutputs(fixture.getInput(0), Map.of(output, 1), List.of()),
+                        new TaskOutputs(changelog, Map.of(output, 2), List.of()))));
+        loseDecisionAfterChangelogMarker(heldCommit::close, writer::close);
+        getResult(admin.fenceProducers(List.of(fixture.topics.getTransactionalId(sessionId)))
+                .all());
+        assertThat(fixture.readThroughBarrier(log, output)).isEmpty();
+
+        Tear tear = findTear();
+        tear.requireExactRepair();
+        fixture.waitFor(fixture.waitFor(log.openWriter(UUID.randomUUID()))
+                .commit(tear.outputs(), tear.parts(), List.of(tear.describeOutputs())));
+
+        assertThat(tear.parts()).isEmpty();
+        assertThat(fixture.readThroughBarrier(log, output)).containsExactly("2", "3");
+        assertThat(findTear()).isNull();
+    }
+
+    private Tear findTear() {
+        TopicPartition changelog = fixture.getChangelog(0);
+        BlockingScheduling scheduling = new BlockingScheduling();
+        TearCheck check = new TearCheck(
+                new Changelog(changelog, log, log.openReader(LogReader.Purpose.CHANGELOG), scheduling),
+                0,
+                fixture.append(log, changelog, "barrier"));
+        scheduling.waitUntil("the check", check::poll);
+        return check.getTear();
+    }
+
+    /** Returns once the commit request is held. Broker 0 leads the changelog, and broker 1 the output. */
+    private ProxyRule holdCommitRequest(Supplier<?> startCommit) {
+        electLeader(fixture.getOutput(0), List.of(1, 0));
+        AtomicBoolean hasRecords = new AtomicBoolean();
+        ProxyRule rule = proxied.proxy().addRule(ProxyRule.Action.HOLD_REQUEST, request -> {
+            hasRecords.compareAndSet(false, request.isTransactional(ApiKeys.PRODUCE));
+            return hasRecords.get() && request.isTransactional(ApiKeys.END_TXN);
+        });
+        var unused = startCommit.get();
+        fixture.waitUntil(() -> rule.getMatchCount() > 0);
+        return rule;
+    }
+
+    /** Lets coordinator 1 write only the changelog's marker for an unreplicated decision, and then elects coordinator 2. */
+    private void loseDecisionAfterChangelogMarker(Runnable sendDecision, Runnable stopSender) {
+        rules.add(proxied.proxy()
+                .addRule(
+                        ProxyRule.Action.DROP_REQUEST,
+                        request -> request.brokerId() == 1 && request.apiKey() == ApiKeys.WRITE_TXN_MARKERS));
+        blockFollower();
+        long logBytes = getLogBytes(1);
+        long changelogEnd =
+                fixture.waitFor(log.getOffsets(fixture.getChangelog(0))).end();
+        sendDecision.run();
+        fixture.waitUntil(() -> getLogBytes(1) > logBytes);
+        stopSender.run();
+        electCoordinator(1);
+        fixture.waitUntil(
+                () -> fixture.waitFor(log.getOffsets(fixture.getChangelog(0))).end() > changelogEnd);
+        electCoordinator(2);
+        MetadataBarrier.waitForBrokers(admin);
+        rules.forEach(ProxyRule::close);
+        waitForState(TransactionState.ONGOING);
+    }
+
+    @Test
     void commitWithoutAnAnswerFailsAtTheDeliveryTimeout() {
         fixture.settings.put("producer.delivery.timeout.ms", 5_000);
         TransactionWriter limited = fixture.waitFor(fixture.openLog().openWriter(UUID.randomUUID()));
@@ -193,25 +337,28 @@ class UnreplicatedCoordinatorIT {
                             request -> request.brokerId() == leaderId
                                     && request.clientId().startsWith("broker-2-fetcher")));
         }
-        fixture.waitUntil(() -> rules.get(0).getMatchCount() > 0);
+        fixture.waitUntil(() -> rules.get(rules.size() - 2).getMatchCount() > 0);
     }
 
     private void electCoordinator(int brokerId) {
         List<Integer> replicas = List.of(brokerId, (brokerId + 1) % 3, (brokerId + 2) % 3);
+        electLeader(TRANSACTION_LOG, replicas);
+    }
+
+    private void electLeader(TopicPartition partition, List<Integer> replicas) {
         getResult(admin.alterPartitionReassignments(
-                        Map.of(TRANSACTION_LOG, Optional.of(new NewPartitionReassignment(replicas))))
+                        Map.of(partition, Optional.of(new NewPartitionReassignment(replicas))))
                 .all());
         fixture.waitUntil(() -> {
-            getResult(admin.electLeaders(ElectionType.PREFERRED, Set.of(TRANSACTION_LOG))
+            getResult(admin.electLeaders(ElectionType.PREFERRED, Set.of(partition))
                     .partitions());
-            return getResult(admin.describeTopics(List.of(TRANSACTION_LOG.topic()))
-                                    .allTopicNames())
-                            .get(TRANSACTION_LOG.topic())
+            return getResult(admin.describeTopics(List.of(partition.topic())).allTopicNames())
+                            .get(partition.topic())
                             .partitions()
                             .get(0)
                             .leader()
                             .id()
-                    == brokerId;
+                    == replicas.get(0);
         });
     }
 

@@ -21,7 +21,9 @@ class HaltTest extends LoadedFleetTestBase {
         fleet.crashAll(true);
         SimulatedPartition changelog =
                 environment.getPartition(environment.getTopics().getChangelog(), 0);
-        var records = changelog.readCommitted(0);
+        var records = changelog.readCommitted(0).stream()
+                .filter(record -> record.key() == null)
+                .toList();
         changelog.loseTail(records.get(records.size() - 1).offset());
         runFor(SETTLE_DURATION_MS);
 

@@ -3,6 +3,7 @@ package dev.attest.log.fence;
 import dev.attest.log.fence.TransactionCoordinator.Description;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
@@ -26,11 +27,17 @@ public final class SessionFencer {
 
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final TransactionCoordinator coordinator;
+    private final Function<Description, CompletableFuture<Boolean>> commitMarkerSearch;
     private final long timeoutMs;
     private final long startMs;
     private volatile @Nullable Description lastDescription;
+    private volatile long searchedInterruptionCount = -1;
 
-    private SessionFencer(TransactionCoordinator coordinator, long timeoutMs) {
+    private SessionFencer(
+            TransactionCoordinator coordinator,
+            Function<Description, CompletableFuture<Boolean>> commitMarkerSearch,
+            long timeoutMs) {
+        this.commitMarkerSearch = commitMarkerSearch;
         this.coordinator = coordinator;
         this.timeoutMs = timeoutMs;
         startMs = coordinator.getNowMs();
@@ -41,7 +48,15 @@ public final class SessionFencer {
      * an attempt ends after {@code timeoutMs}, and names the described state and the error.
      */
     public static CompletableFuture<Void> fenceSession(TransactionCoordinator coordinator, long timeoutMs) {
-        SessionFencer fencer = new SessionFencer(coordinator, timeoutMs);
+        return fenceSession(coordinator, session -> CompletableFuture.completedFuture(false), timeoutMs);
+    }
+
+    /** First completes the commit of an open transaction for which {@code commitMarkerSearch} gives true. */
+    public static CompletableFuture<Void> fenceSession(
+            TransactionCoordinator coordinator,
+            Function<Description, CompletableFuture<Boolean>> commitMarkerSearch,
+            long timeoutMs) {
+        SessionFencer fencer = new SessionFencer(coordinator, commitMarkerSearch, timeoutMs);
         fencer.startAttempt(1);
         return fencer.result;
     }
@@ -76,10 +91,29 @@ public final class SessionFencer {
         return switch (session.state()) {
             // An initialization can have erased an outcome, and an abort would then suggest a wrong one.
             case EMPTY -> session.epoch() == 0 ? tryAbort(session) : initializeProducer();
-            case ONGOING, COMPLETE_COMMIT -> tryAbort(session);
+            case ONGOING -> tryEndOpenTransaction(session);
+            case COMPLETE_COMMIT -> tryAbort(session);
             case PREPARE_ABORT, COMPLETE_ABORT -> confirmAbort();
             default -> CompletableFuture.completedFuture(false);
         };
+    }
+
+    /**
+     * An election can lose a commit whose markers have reached some partitions, and an abort would then tear the transaction.
+     * The search runs once for each coordinator, because a busy session would outrun a fence that always waits for it.
+     */
+    private CompletableFuture<Boolean> tryEndOpenTransaction(Description session) {
+        long interruptionCount = coordinator.getInterruptionCount();
+        if (interruptionCount == searchedInterruptionCount) {
+            return tryAbort(session);
+        }
+        return commitMarkerSearch.apply(session).thenCompose(hasMarker -> {
+            if (hasMarker) {
+                return coordinator.commitTransaction(session).thenApply(unused -> false);
+            }
+            searchedInterruptionCount = interruptionCount;
+            return tryAbort(session);
+        });
     }
 
     /**

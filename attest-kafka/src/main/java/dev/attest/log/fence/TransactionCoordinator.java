@@ -1,7 +1,9 @@
 package dev.attest.log.fence;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * The coordinator of one transactional ID. One request is in flight at a time, and a write is sent once. A future
@@ -9,14 +11,21 @@ import org.apache.kafka.clients.admin.TransactionState;
  */
 public interface TransactionCoordinator {
     /** The coordinator's memory. A new coordinator loads its whole log, so this state can be unreplicated. */
-    record Description(TransactionState state, long producerId, int epoch) {
+    record Description(TransactionState state, long producerId, int epoch, List<TopicPartition> partitions) {
         public static final Description UNKNOWN_ID = new Description(TransactionState.EMPTY, -1, -1);
+
+        public Description(TransactionState state, long producerId, int epoch) {
+            this(state, producerId, epoch, List.of());
+        }
     }
 
     CompletableFuture<Description> describeTransaction();
 
     /** Aborts at the epoch of {@code expected}, and raises the epoch unless it is {@link Short#MAX_VALUE}. */
     CompletableFuture<?> abortTransaction(Description expected);
+
+    /** Repeats the session's own commit request for the open transaction of {@code expected}. */
+    CompletableFuture<?> commitTransaction(Description expected);
 
     /** Initializes the ID again, which always appends a record, and erases the outcome of its last transaction. */
     CompletableFuture<?> initializeProducer();

@@ -15,6 +15,7 @@ import dev.attest.log.Topics;
 import dev.attest.log.Traffic;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
+import dev.attest.log.kafka.marker.CommitMarkerSearch;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.protocol.BatchLookup;
 import dev.attest.log.kafka.protocol.BrokerConnections;
@@ -235,7 +236,9 @@ public final class KafkaLog implements Log {
         return coordinators.runOperation(
                 topics.getTransactionalId(producerId),
                 coordinator -> SessionFencer.fenceSession(
-                        coordinator, requests.getDefaultPolicy().timeoutMs()));
+                        coordinator,
+                        session -> CommitMarkerSearch.findMarker(requests, session),
+                        requests.getDefaultPolicy().timeoutMs()));
     }
 
     @Override

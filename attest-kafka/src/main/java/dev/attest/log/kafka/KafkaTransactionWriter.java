@@ -1,10 +1,13 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.BatchPage;
+import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerDelay;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.marker.MarkerPacer;
 import dev.attest.log.kafka.marker.MarkerWait;
+import dev.attest.log.kafka.protocol.BatchLookup;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
@@ -102,14 +105,17 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
 
     @Override
     public CompletableFuture<long[]> commit(
-            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            List<TaskOutputs> tasks) {
         long requestedAtMs = BrokerConnections.getNowMs();
         isCommitRequested = true;
         return Futures.translateFailure(
                 "commit a transaction",
                 () -> submit(() -> {
                     isCommitRequested = false;
-                    TransactionalProducer.Offsets offsets = commitRecords(outputs, changelogRecords, requestedAtMs);
+                    TransactionalProducer.Offsets offsets =
+                            commitRecords(outputs, changelogRecords, tasks, requestedAtMs);
                     lastCommit = new Commit(
                             offsets,
                             previousEndNanos,
@@ -181,14 +187,15 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private TransactionalProducer.Offsets commitRecords(
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            List<TaskOutputs> tasks,
             long requestedAtMs)
             throws ExecutionException, InterruptedException {
         emptyCommitMs = Long.MAX_VALUE;
         readiness.complete(true);
         long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos);
         waitForPreviousTransaction();
-        TransactionalProducer.Offsets offsets =
-                Objects.requireNonNull(producer).commit(outputs, changelogRecords, requestedAtMs);
+        TransactionalProducer.Offsets offsets = Objects.requireNonNull(producer)
+                .commit(outputs, changelogRecords, tasks, this::readBatches, requestedAtMs);
         Set<TopicPartition> newPartitions =
                 new HashSet<>(offsets.partitionOffsets().keySet());
         newPartitions.removeAll(previousOffsets.keySet());
@@ -203,6 +210,10 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             scheduleBegin(offsets.timings());
         }
         return offsets;
+    }
+
+    private CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset) {
+        return BatchLookup.readBatches(requests, new BatchLookup.Query(partition, offset));
     }
 
     private synchronized void scheduleBegin(Timings commit) {
@@ -250,7 +261,9 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private void scheduleEmptyCommit() {
         long nowMs = BrokerConnections.getNowMs();
         emptyCommitMs = Math.min(emptyCommitMs, nowMs + getMaxIdleMs());
-        startTimer(emptyCommitMs - nowMs, () -> commitRecords(List.of(), List.of(), BrokerConnections.getNowMs()));
+        startTimer(
+                emptyCommitMs - nowMs,
+                () -> commitRecords(List.of(), List.of(), List.of(), BrokerConnections.getNowMs()));
     }
 
     /** Precedes every request of a transaction. */

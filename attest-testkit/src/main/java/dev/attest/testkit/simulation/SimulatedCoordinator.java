@@ -32,6 +32,12 @@ final class SimulatedCoordinator implements TransactionCoordinator {
         return sendRequest(() -> id.abortAtEpoch(expected.epoch())).thenAccept(Errors::maybeThrow);
     }
 
+    /** The simulated brokers write no marker while a transaction is open, so a fence has no cause for this request. */
+    @Override
+    public CompletableFuture<?> commitTransaction(Description expected) {
+        throw new IllegalStateException("a fence commits a transaction that has no commit marker: " + expected);
+    }
+
     @Override
     public CompletableFuture<?> initializeProducer() {
         return sendWrite(() -> id.initializeProducer() != null);

@@ -88,6 +88,10 @@ public final class SimulatedTransaction {
         return isOpen;
     }
 
+    boolean hasSeveralPartitions() {
+        return offsets.size() > 1;
+    }
+
     boolean isCommitted(TopicPartition partition) {
         return committedPartitions.contains(partition);
     }

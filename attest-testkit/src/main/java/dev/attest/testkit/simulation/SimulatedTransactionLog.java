@@ -59,7 +59,7 @@ public final class SimulatedTransactionLog {
         loadCounts.clear();
     }
 
-    /** Applies {@code conflict} to one transaction, at the next commit request that no earlier conflict takes. */
+    /** Applies {@code conflict} to the next transaction with several partitions that no earlier conflict takes. */
     public void tearTransaction(Conflict conflict) {
         conflicts.add(conflict);
     }

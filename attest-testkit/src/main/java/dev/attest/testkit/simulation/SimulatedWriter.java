@@ -1,18 +1,20 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.BatchPage;
 import dev.attest.log.LogException;
+import dev.attest.log.MarkerCheck;
+import dev.attest.log.OutputIndexer;
+import dev.attest.log.TaskOutputs;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,18 @@ final class SimulatedWriter implements TransactionWriter {
     /** Epochs run low after 2 to 1,024 commits, so that rotations coincide with faults. */
     private static final int ROTATION_SCALE_COUNT = 10;
 
+    /** Small enough that many transactions need a correction of their output indexes. */
+    private static final long MAX_SEARCH_DISTANCE = 32;
+
+    private static final long MARKER_POLL_INTERVAL_MS = 20;
+
     private final SimulatedCluster cluster;
     private final SimulatedConnection connection;
     private final TransactionalId id;
     private final int epoch;
     private final long rotationCommitCount;
     private final Set<Runnable> closeActions;
+    private final OutputIndexer indexer = new OutputIndexer(MAX_SEARCH_DISTANCE);
     private final Runnable closeAction = this::close;
     private @Nullable Commit lastCommit;
     private boolean isClosed;
@@ -58,21 +66,23 @@ final class SimulatedWriter implements TransactionWriter {
 
     @Override
     public CompletableFuture<long[]> commit(
-            Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {
-        if (changelogRecords.isEmpty() || (lastCommit != null && !lastCommit.result.isDone())) {
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            List<TaskOutputs> tasks) {
+        if ((changelogRecords.isEmpty() && tasks.isEmpty()) || (lastCommit != null && !lastCommit.result.isDone())) {
             throw new IllegalStateException("a commit needs a changelog record, and the outcome of its predecessor");
         }
         if (isClosed || (lastCommit != null && lastCommit.result.isCompletedExceptionally())) {
             return CompletableFuture.failedFuture(new LogException("the writer is closed or has failed", null));
         }
-        lastCommit = new Commit(lastCommit == null ? 0 : lastCommit.number + 1, outputs, changelogRecords);
+        lastCommit = new Commit(lastCommit == null ? 0 : lastCommit.number + 1, outputs, changelogRecords, tasks);
         lastCommit.start();
         return lastCommit.result;
     }
 
     @Override
     public long getLastEndOffset(TopicPartition partition) {
-        return Objects.requireNonNull(lastCommit).endOffsets.getOrDefault(partition, -1L);
+        return Objects.requireNonNull(lastCommit).lastOffsets.getOrDefault(partition, -2L) + 1;
     }
 
     @Override
@@ -92,30 +102,41 @@ final class SimulatedWriter implements TransactionWriter {
     private final class Commit {
         private final CompletableFuture<long[]> result = new CompletableFuture<>();
         private final List<CompletableFuture<?>> requests = new ArrayList<>();
-        private final List<ProducerRecord<byte[], byte[]>> records;
+        private final List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+        private final List<TaskOutputs> tasks;
         private final long number;
         private final int outputCount;
-        private final long[] offsets;
-        private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
+        private final int changelogCount;
+        private final int coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
+        private final Map<TopicPartition, Long> firstOffsets = new LinkedHashMap<>();
+        private final Map<TopicPartition, Long> lastOffsets = new LinkedHashMap<>();
+        private long[] offsets = new long[0];
+        private @Nullable TransactionId transactionId;
         private int unacknowledgedCount;
 
         Commit(
                 long number,
                 Iterable<ProducerRecord<byte[], byte[]>> outputs,
-                List<ProducerRecord<byte[], byte[]>> changelog) {
+                List<ProducerRecord<byte[], byte[]>> changelog,
+                List<TaskOutputs> tasks) {
             this.number = number;
-            this.records = Stream.concat(StreamSupport.stream(outputs.spliterator(), false), changelog.stream())
-                    .toList();
-            this.outputCount = records.size() - changelog.size();
-            this.offsets = new long[records.size()];
-            this.unacknowledgedCount = records.size();
-            Arrays.fill(offsets, -1);
+            this.tasks = tasks;
+            outputs.forEach(records::add);
+            outputCount = records.size();
+            changelogCount = changelog.size();
+            records.addAll(changelog);
+            records.addAll(indexer.createIndexes(tasks, coordinatorEpoch));
         }
 
+        /** Sends the records that were added since the last call. */
         void start() {
+            int firstIndex = offsets.length;
+            offsets = Arrays.copyOf(offsets, records.size());
+            Arrays.fill(offsets, firstIndex, offsets.length, -1);
+            unacknowledgedCount = offsets.length - firstIndex;
             Map<TopicPartition, List<Integer>> indexesByPartition = new LinkedHashMap<>();
             try {
-                for (int index = 0; index < records.size(); index++) {
+                for (int index = firstIndex; index < records.size(); index++) {
                     TopicPartition partition =
                             cluster.routeRecord(records.get(index)).getName();
                     indexesByPartition
@@ -164,23 +185,60 @@ final class SimulatedWriter implements TransactionWriter {
             for (int index : batch) {
                 if (offsets[index] < 0) {
                     offsets[index] = transaction.append(leader, records.get(index));
-                    endOffsets.put(partition, offsets[index] + 1);
+                    firstOffsets.putIfAbsent(partition, offsets[index]);
+                    lastOffsets.put(partition, offsets[index]);
+                    transactionId = transaction
+                            .createBatchHeader(partition, offsets[index], false)
+                            .getTransactionId();
                 }
             }
             return true;
         }
 
         private void sendCommitRequest() {
+            if (records.addAll(indexer.createCorrections(tasks, coordinatorEpoch, firstOffsets))) {
+                start();
+                return;
+            }
             sendRequest(
                     id.getRoute(),
                     SimulatedConnection.NO_TIMEOUT,
                     () -> id.commit(epoch, number) ? true : null,
-                    () -> result.complete(Arrays.copyOfRange(offsets, outputCount, offsets.length)));
+                    this::confirmCommit);
+        }
+
+        private void confirmCommit() {
+            CompletableFuture<Void> confirmation =
+                    coordinatorEpoch == cluster.getTransactionLog().getElectionCount()
+                            ? CompletableFuture.completedFuture(null)
+                            : new MarkerCheck(
+                                            this::readBatches,
+                                            this::createRetryDelay,
+                                            Objects.requireNonNull(transactionId),
+                                            lastOffsets)
+                                    .getResult();
+            continueAfter(
+                    confirmation,
+                    () -> result.complete(Arrays.copyOfRange(offsets, outputCount, outputCount + changelogCount)));
+        }
+
+        private CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset) {
+            return connection.call(new Route(Route.Kind.ADMIN, partition), SimulatedLog.DELIVERY_TIMEOUT_MS, () -> {
+                SimulatedPartition leader = cluster.getPartition(partition);
+                return leader.isAvailable() ? leader.readBatches(offset) : null;
+            });
+        }
+
+        private CompletableFuture<?> createRetryDelay() {
+            return new SimulatedCoordinator(cluster, connection, id).createDelay(MARKER_POLL_INTERVAL_MS);
         }
 
         private void sendRequest(
                 Route route, long timeoutMs, SimulatedConnection.Handler<Boolean> handler, Runnable continuation) {
-            CompletableFuture<Boolean> request = connection.call(route, timeoutMs, handler);
+            continueAfter(connection.call(route, timeoutMs, handler), continuation);
+        }
+
+        private void continueAfter(CompletableFuture<?> request, Runnable continuation) {
             requests.add(request);
             request.whenComplete((reply, failure) -> {
                 if (failure == null) {

@@ -124,7 +124,9 @@ final class TransactionalId {
         }
         if (decision == TransactionState.ONGOING) {
             SimulatedTransactionLog.Conflict conflict =
-                    cluster.getTransactionLog().takeConflict();
+                    Objects.requireNonNull(current).hasSeveralPartitions()
+                            ? cluster.getTransactionLog().takeConflict()
+                            : null;
             if (conflict != null) {
                 Objects.requireNonNull(current).decide(conflict.isAborted());
                 if (!conflict.isCommitDurable()) {

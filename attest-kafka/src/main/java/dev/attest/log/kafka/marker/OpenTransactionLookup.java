@@ -18,7 +18,9 @@ import org.apache.kafka.common.requests.DescribeProducersResponse;
 
 /** The transactions that a leader reports as open. The report can be unreplicated or stale, so it proves nothing. */
 enum OpenTransactionLookup implements RequestType<TopicPartition, List<OpenTransactionLookup.OpenTransaction>> {
-    INSTANCE;
+    INSTANCE,
+    /** Also gives each producer without an open transaction, with start offset -1. */
+    ALL_PRODUCERS;
 
     record OpenTransaction(
             TopicPartition partition, long startOffset, long producerId, int producerEpoch, int coordinatorEpoch) {}
@@ -48,7 +50,7 @@ enum OpenTransactionLookup implements RequestType<TopicPartition, List<OpenTrans
             PartitionResponse result = Objects.requireNonNull(results.get(partition));
             Errors.forCode(result.errorCode()).maybeThrow();
             return result.activeProducers().stream()
-                    .filter(producer -> producer.currentTxnStartOffset() >= 0)
+                    .filter(producer -> this == ALL_PRODUCERS || producer.currentTxnStartOffset() >= 0)
                     .map(producer -> new OpenTransaction(
                             partition,
                             producer.currentTxnStartOffset(),

@@ -43,8 +43,14 @@ final class BatchEncoder {
      * record can exceed {@code maxBatchBytes}, compressed or not. A negative timestamp becomes -1.
      */
     List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes) {
+        return encodeBatches(spans, producer, maxBatchBytes, 0);
+    }
+
+    /** Encodes records that follow {@code firstSequence} others of the same transaction and partition. */
+    List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes, int firstSequence) {
         PartitionEncoder encoder =
                 new PartitionEncoder(spans.get(0).getPartition().topic(), producer, maxBatchBytes);
+        encoder.baseSequence = firstSequence;
         spans.forEach(span -> span.visitRecords(encoder));
         encoder.sealBatch();
         return encoder.batches;

@@ -3,9 +3,11 @@ package dev.attest.log.kafka.protocol;
 import dev.attest.log.fence.DurableState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -28,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of one transactional ID to its coordinator, repeated until they have a definite answer. */
 final class CoordinatorClient {
+    /** Throws if a request must not be sent to what may be another coordinator. */
+    interface RetryCheck {
+        void checkRetry() throws InterruptedException;
+    }
+
     private final BrokerConnections connections;
     private final ProducerConfig config;
     private final String transactionalId;
@@ -83,7 +90,7 @@ final class CoordinatorClient {
      * Commits within {@code delivery.timeout.ms}, and returns the epoch of the next transaction. The coordinator recognises a
      * repeated request by its epoch.
      */
-    ProducerEpoch commit(ProducerEpoch transaction) throws InterruptedException {
+    ProducerEpoch commit(ProducerEpoch transaction, RetryCheck check) throws InterruptedException {
         EndTxnRequestData request = new EndTxnRequestData()
                 .setTransactionalId(transactionalId)
                 .setProducerId(transaction.producerId())
@@ -91,7 +98,8 @@ final class CoordinatorClient {
                 .setCommitted(true);
         var response = ((EndTxnResponse) call(
                         new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true),
-                        config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)))
+                        config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG),
+                        check))
                 .data();
         if (response.producerId() == RecordBatch.NO_PRODUCER_ID) {
             throw new UnsupportedVersionException("the coordinator does not support transaction.version 2");
@@ -99,7 +107,21 @@ final class CoordinatorClient {
         return new ProducerEpoch(response.producerId(), response.producerEpoch());
     }
 
+    /** Returns the transaction log's leader epoch at the broker that answered the last request, or -1 after any error. */
+    int findLeaderEpoch() throws InterruptedException {
+        try {
+            return readLeaderEpoch(Objects.requireNonNull(coordinator));
+        } catch (IOException | ApiException e) {
+            return -1;
+        }
+    }
+
     private AbstractResponse call(AbstractRequest.Builder<?> request, long timeoutMs) throws InterruptedException {
+        return call(request, timeoutMs, () -> {});
+    }
+
+    private AbstractResponse call(AbstractRequest.Builder<?> request, long timeoutMs, RetryCheck check)
+            throws InterruptedException {
         long startMs = BrokerConnections.getNowMs();
         retries.reset();
         lastError = "no response yet";
@@ -109,6 +131,9 @@ final class CoordinatorClient {
             try {
                 Node target = coordinator != null ? coordinator : findCoordinator();
                 coordinator = target;
+                if (mayBeAppended) {
+                    check.checkRetry();
+                }
                 AbstractResponse response = sendRequest(target, request);
                 if (mayBeAppended && request.apiKey() == ApiKeys.END_TXN) {
                     response = confirmCommit(target, request);

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -83,11 +84,20 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
 
     @Override
     public CompletableFuture<?> abortTransaction(Description expected) {
+        return endTransaction(expected, /* isCommit= */ false);
+    }
+
+    @Override
+    public CompletableFuture<?> commitTransaction(Description expected) {
+        return endTransaction(expected, /* isCommit= */ true);
+    }
+
+    private CompletableFuture<?> endTransaction(Description expected, boolean isCommit) {
         EndTxnRequestData request = new EndTxnRequestData()
                 .setTransactionalId(transactionalId)
                 .setProducerId(expected.producerId())
                 .setProducerEpoch((short) expected.epoch())
-                .setCommitted(false);
+                .setCommitted(isCommit);
         boolean isTransactionV2Enabled = expected.epoch() != Short.MAX_VALUE;
         return loop.call(
                         route,
@@ -145,7 +155,13 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
         }
         error.maybeThrow();
         return new Description(
-                TransactionState.parse(session.transactionState()), session.producerId(), session.producerEpoch());
+                TransactionState.parse(session.transactionState()),
+                session.producerId(),
+                session.producerEpoch(),
+                session.topics().stream()
+                        .flatMap(topic ->
+                                topic.partitions().stream().map(index -> new TopicPartition(topic.topic(), index)))
+                        .toList());
     }
 
     private static final class CountingRoute implements Route {

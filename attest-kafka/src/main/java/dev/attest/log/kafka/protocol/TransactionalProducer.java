@@ -1,8 +1,12 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.BatchSource;
+import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
+import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter.Timings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -46,6 +51,7 @@ public final class TransactionalProducer implements AutoCloseable {
     public static final int ROTATION_EPOCH = 28_000;
 
     private static final long CONNECT_POLL_INTERVAL_MS = 2;
+    private static final long MAX_SEARCH_DISTANCE = 1 << 18;
 
     private final ProducerConfig config;
     private final BatchEncoder encoder;
@@ -54,9 +60,14 @@ public final class TransactionalProducer implements AutoCloseable {
     private final CoordinatorClient coordinator;
     private final ProducerThrottle throttle;
     private final BatchSender sender;
+    private final OutputIndexer indexer = new OutputIndexer(MAX_SEARCH_DISTANCE);
     private final Set<TopicPartition> addedPartitions = new HashSet<>();
     private @Nullable ProducerEpoch epoch;
     private long replicationNanos;
+    private volatile @Nullable CommitConfirmation confirmation;
+
+    /** A leader epoch of the transaction log from before the next transaction's records, or -1. */
+    private int coordinatorEpoch = -1;
 
     /** {@code batchLimits} returns the {@code max.message.bytes} of a topic. */
     public TransactionalProducer(
@@ -78,6 +89,7 @@ public final class TransactionalProducer implements AutoCloseable {
     public void initialize(List<String> topics) throws InterruptedException {
         topics.forEach(connections::addTopic);
         epoch = coordinator.initialize();
+        coordinatorEpoch = coordinator.findLeaderEpoch();
     }
 
     /** Connects to the coordinator and to the leaders of {@code partitions}, briefly and until {@code isCancelled}. */
@@ -136,6 +148,10 @@ public final class TransactionalProducer implements AutoCloseable {
             return "throttled by a Kafka quota (producer_byte_rate or request_percentage)";
         }
         String reason = coordinator.getWaitReason();
+        CommitConfirmation markers = confirmation;
+        if (reason == null && markers != null) {
+            reason = markers.getWaitReason();
+        }
         return reason != null ? reason : sender.getWaitReason();
     }
 
@@ -175,22 +191,24 @@ public final class TransactionalProducer implements AutoCloseable {
     public Offsets commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            List<TaskOutputs> tasks,
+            BatchSource batches,
             long requestedAtMs)
             throws InterruptedException {
         ProducerEpoch current = takeEpoch();
         long startMs = BrokerConnections.getNowMs();
+        List<ProducerRecord<byte[], byte[]>> indexes = indexer.createIndexes(tasks, coordinatorEpoch);
         Map<TopicPartition, PartitionWrite> writes =
-                encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords)), current);
+                encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, Map.of());
         long encodedMs = BrokerConnections.getNowMs();
         if (hasSeveralLeaders(writes.keySet())) {
             addPartitions(current, writes.keySet());
         }
         long addedMs = BrokerConnections.getNowMs();
         sender.sendAll(writes.values());
+        Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
         long sentMs = BrokerConnections.getNowMs();
-        long startNanos = System.nanoTime();
-        epoch = coordinator.commit(current);
-        replicationNanos = System.nanoTime() - startNanos;
+        epoch = endTransaction(current, ranges, batches);
         Timings timings = new Timings(
                 startMs - requestedAtMs,
                 encodedMs - startMs,
@@ -198,12 +216,49 @@ public final class TransactionalProducer implements AutoCloseable {
                 sentMs - addedMs,
                 BrokerConnections.getNowMs() - sentMs);
         addedPartitions.clear();
-        Map<TopicPartition, WrittenRange> partitionOffsets = new HashMap<>(2 * writes.size());
-        for (PartitionWrite write : writes.values()) {
-            partitionOffsets.put(
-                    write.partition, new WrittenRange(write.getOffset(0), write.getOffset(write.recordCount - 1)));
+        long[] changelogOffsets = findLastOffsets(
+                Stream.concat(changelogRecords.stream(), indexes.stream()).toList(), writes);
+        return new Offsets(Arrays.copyOf(changelogOffsets, changelogRecords.size()), ranges, timings);
+    }
+
+    /** Sends the output indexes that the offsets of {@code writes} call for, and returns the ranges of all records. */
+    private Map<TopicPartition, WrittenRange> sendCorrections(
+            List<TaskOutputs> tasks, Map<TopicPartition, PartitionWrite> writes, ProducerEpoch transaction)
+            throws InterruptedException {
+        Map<TopicPartition, Long> firstOffsets = new HashMap<>(2 * writes.size());
+        writes.forEach((partition, write) -> firstOffsets.put(partition, write.getOffset(0)));
+        Map<TopicPartition, PartitionWrite> corrections = encodeWrites(
+                PackedRecords.concatenate(List.of(indexer.createCorrections(tasks, coordinatorEpoch, firstOffsets))),
+                transaction,
+                writes);
+        sender.sendAll(corrections.values());
+        Map<TopicPartition, WrittenRange> ranges = new HashMap<>(2 * writes.size());
+        writes.forEach((partition, first) -> {
+            PartitionWrite last = corrections.getOrDefault(partition, first);
+            ranges.put(partition, new WrittenRange(first.getOffset(0), last.getOffset(last.recordCount - 1)));
+        });
+        return ranges;
+    }
+
+    /**
+     * Returns the next epoch once the transaction is certain to commit in all of {@code ranges}. Without an election since
+     * its first record, no coordinator has written markers for another decision ({@code models/tear.pml}).
+     */
+    private ProducerEpoch endTransaction(
+            ProducerEpoch transaction, Map<TopicPartition, WrittenRange> ranges, BatchSource batches)
+            throws InterruptedException {
+        try (CommitConfirmation markers = new CommitConfirmation(batches, transaction, ranges)) {
+            confirmation = markers;
+            long startNanos = System.nanoTime();
+            ProducerEpoch next = coordinator.commit(transaction, markers::requireNoAbort);
+            replicationNanos = System.nanoTime() - startNanos;
+            int previousEpoch = coordinatorEpoch;
+            coordinatorEpoch = coordinator.findLeaderEpoch();
+            if (coordinatorEpoch < 0 || coordinatorEpoch != previousEpoch) {
+                markers.requireCommit(getDeliveryTimeoutMs());
+            }
+            return next;
         }
-        return new Offsets(findLastOffsets(changelogRecords, writes), partitionOffsets, timings);
     }
 
     @Override
@@ -260,15 +315,19 @@ public final class TransactionalProducer implements AutoCloseable {
         }
     }
 
-    private Map<TopicPartition, PartitionWrite> encodeWrites(PackedRecords records, ProducerEpoch transaction) {
-
+    private Map<TopicPartition, PartitionWrite> encodeWrites(
+            PackedRecords records, ProducerEpoch transaction, Map<TopicPartition, PartitionWrite> earlierWrites) {
         Map<TopicPartition, PartitionWrite> writes = new LinkedHashMap<>();
         records.groupByPartition().forEach((partition, spans) -> {
             connections.addTopic(partition.topic());
             int maxBatchBytes = Math.min(
                     config.getInt(ProducerConfig.BATCH_SIZE_CONFIG), batchLimits.applyAsInt(partition.topic()));
+            PartitionWrite earlier = earlierWrites.get(partition);
+            int firstSequence = earlier == null ? 0 : earlier.recordCount;
             writes.put(
-                    partition, new PartitionWrite(partition, encoder.encodeBatches(spans, transaction, maxBatchBytes)));
+                    partition,
+                    new PartitionWrite(
+                            partition, encoder.encodeBatches(spans, transaction, maxBatchBytes, firstSequence)));
         });
         return writes;
     }

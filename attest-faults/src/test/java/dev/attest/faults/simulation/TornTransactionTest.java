@@ -1,0 +1,215 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.CompleteTransaction;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Reseed;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransaction;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two coordinators decide one transaction of the payments job in opposite ways. {@code SimulationTest} adds other faults and jobs. */
+class TornTransactionTest extends LoadedFleetTestBase {
+    private static final long RECOVERY_DURATION_MS = 20_000;
+    private static final Pattern SOURCE = Pattern.compile("\"partition\":(\\d+),\"offset\":(\\d+)");
+
+    private int taskCount = 1;
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void everyInputHasOneResult(boolean isCommitDurable, boolean isChangelogAborted) {
+        taskCount = 6;
+        startWorkers(2, 1, taskCount, 10_000);
+
+        tearTransaction(isCommitDurable, isChangelogAborted);
+        producer.appendToAll();
+
+        assertOneResultPerInput();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void repairThatIsTornOrAbortedIsRepaired(boolean isChangelogAborted, boolean isRepairAbortedInChangelog) {
+        startWorkers(1, 0, taskCount, 10_000);
+
+        tearTransaction(false, isChangelogAborted);
+        addConflict(false, partition -> true);
+        tearTransaction(true, isRepairAbortedInChangelog);
+
+        assertOneResultPerInput();
+    }
+
+    @Test
+    void openTransactionOfAnotherProducerDoesNotDelayTheRepair() {
+        startWorkers(1, 0, taskCount, 10_000);
+        SimulatedTransaction foreign = environment.cluster().beginTransaction();
+        foreign.append(new ProducerRecord<>(getOutput().getName().topic(), 0, null, new byte[1]));
+
+        tearTransaction(false, false);
+        runFor(RECOVERY_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+        foreign.abort();
+        assertOneResultPerInput();
+    }
+
+    @Test
+    void deletedMarkerHaltsNothing() {
+        startWorkers(1, 0, taskCount, 10_000);
+        stopWorkerAtConflict(true, partition -> false);
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        restartWorker();
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void operatorRepairsTheTransactionBeforeItsOwnCommit(boolean isChangelogAborted) {
+        startWorkers(1, 0, taskCount, 10_000);
+        stopWorkerAtConflict(false, partition -> isChangelog(partition) == isChangelogAborted);
+        var halt = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.Halt(0, "another finding"));
+        assertThat(scheduler.runUntil(halt::isDone, 1_000)).isTrue();
+
+        runAction(log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, ResultPolicy.EXACT));
+        runAction(TornTransactionTest::resumeTask);
+        restartWorker();
+
+        assertOneResultPerInput();
+    }
+
+    @Test
+    void taskWhoseAbortedResultsAreDeletedHaltsUntilTheOperatorAcceptsTheLoss() {
+        startWorkers(1, 0, taskCount, 10_000);
+        stopWorkerAtConflict(false, partition -> !isChangelog(partition));
+        long markerOffset = getOutput().getOffsets().end() - 1;
+        getOutput().deleteBefore(markerOffset);
+
+        restartWorker();
+
+        assertThat(fleet.listCopies(0)).singleElement().satisfies(copy -> {
+            assertThat(copy.phase()).isEqualTo(PhaseName.HALTED);
+            assertThat(copy.verdict().reason())
+                    .contains("is torn", getOutput().getName().toString(), "complete-transaction");
+        });
+        assertThat(getOutput().readCommitted(0)).isEmpty();
+
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+        runAction(TornTransactionTest::resumeTask);
+        producer.appendToAll();
+        runFor(RECOVERY_DURATION_MS);
+
+        List<Long> results = listResults(0);
+        assertThat(results).isNotEmpty();
+        assertThat(listInputs(0)).endsWith(results.toArray(Long[]::new));
+    }
+
+    /** All tasks share one output partition. */
+    @Override
+    void prepareEnvironment() {
+        environment.cluster().createTopic(environment.getTopics().outputs().get(0), 1, 1 << 20);
+    }
+
+    private void tearTransaction(boolean isCommitDurable, boolean isChangelogAborted) {
+        addConflict(isCommitDurable, partition -> isChangelog(partition) == isChangelogAborted);
+    }
+
+    private void addConflict(boolean isCommitDurable, Predicate<TopicPartition> isAborted) {
+        environment
+                .cluster()
+                .getTransactionLog()
+                .tearTransaction(new SimulatedTransactionLog.Conflict(isCommitDurable, isAborted));
+    }
+
+    private void stopWorkerAtConflict(boolean isCommitDurable, Predicate<TopicPartition> isAborted) {
+        AtomicBoolean isDecided = new AtomicBoolean();
+        addConflict(isCommitDurable, partition -> {
+            isDecided.set(true);
+            return isAborted.test(partition);
+        });
+        assertThat(scheduler.runUntil(isDecided::get, RECOVERY_DURATION_MS)).isTrue();
+        producer.stop();
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+    }
+
+    private void restartWorker() {
+        producer.appendToAll();
+        fleet.machines().get(0).setEnabled(true);
+        runFor(RECOVERY_DURATION_MS);
+    }
+
+    private void runAction(Consumer<DamagedLog> action) {
+        History history = new History(environment.workload(), taskCount);
+        assertThat(new RecoverProcess(
+                                environment,
+                                fleet,
+                                history,
+                                fleet.machines().get(0).getDisk())
+                        .runAction(action))
+                .isTrue();
+    }
+
+    private static void resumeTask(DamagedLog log) {
+        Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
+    }
+
+    private void assertOneResultPerInput() {
+        runFor(RECOVERY_DURATION_MS);
+        producer.stop();
+        runFor(RECOVERY_DURATION_MS);
+        for (int task = 0; task < taskCount; task++) {
+            assertThat(listResults(task))
+                    .as("input offsets of the results of task %d", task)
+                    .isEqualTo(listInputs(task));
+        }
+    }
+
+    private List<Long> listInputs(int task) {
+        return environment.getPartition(environment.listExternalInputs().get(0), task).readCommitted(0).stream()
+                .map(ConsumerRecord::offset)
+                .toList();
+    }
+
+    private List<Long> listResults(int task) {
+        return getOutput().readCommitted(0).stream()
+                .flatMap(result -> SOURCE.matcher(new String(result.value(), StandardCharsets.UTF_8))
+                        .results())
+                .filter(match -> Integer.parseInt(match.group(1)) == task)
+                .map(match -> Long.valueOf(match.group(2)))
+                .toList();
+    }
+
+    private SimulatedPartition getOutput() {
+        return environment.getPartition(environment.getTopics().outputs().get(0), 0);
+    }
+
+    private boolean isChangelog(TopicPartition partition) {
+        return partition.topic().equals(environment.getTopics().getChangelog());
+    }
+}

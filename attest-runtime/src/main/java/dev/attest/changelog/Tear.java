@@ -1,0 +1,37 @@
+package dev.attest.changelog;
+
+import dev.attest.log.PackedRecords;
+import dev.attest.log.TaskOutputs;
+import dev.attest.log.TransactionId;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * One task's share of a transaction that has committed in some of the task's partitions and aborted in others. Committing
+ * {@code outputs} and {@code parts} repairs it.
+ *
+ * @param transactions the torn transaction, after any that it was to repair
+ * @param outputs the aborted output records that their partitions still hold
+ * @param parts the parts of the commit record, if the changelog has aborted it
+ * @param losses the output records that a repair would omit, one description for each partition
+ */
+public record Tear(
+        TopicPartition changelog,
+        List<TransactionId> transactions,
+        PackedRecords outputs,
+        List<ProducerRecord<byte[], byte[]>> parts,
+        String description,
+        List<String> losses) {
+    /** Throws a {@link LogDamageException} unless a repair gives every result exactly once. */
+    public void requireExactRepair() {
+        if (!losses.isEmpty()) {
+            throw new LogDamageException(description + ". It cannot be repaired, because Kafka has deleted "
+                    + String.join(", and ", losses) + ". 'attest recover complete-transaction' commits the rest");
+        }
+    }
+
+    public TaskOutputs describeOutputs() {
+        return new TaskOutputs(changelog, outputs.countByPartition(), transactions);
+    }
+}
