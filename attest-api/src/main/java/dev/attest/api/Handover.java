@@ -7,7 +7,7 @@ package dev.attest.api;
 public interface Handover {
     /**
      * Starts the input at {@code startOffset} unless it has started, and admits the records below {@code endOffset}, which
-     * the other system has committed. It needs feature level 2, and has no effect after {@link #takeOver}.
+     * the other system has committed. It waits for feature level 2, and has no effect after {@link #takeOver}.
      */
     void replayRecords(long startOffset, long endOffset);
 

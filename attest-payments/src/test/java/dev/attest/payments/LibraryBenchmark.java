@@ -40,6 +40,7 @@ import dev.attest.store.WriteBuffer;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -242,7 +243,7 @@ public final class LibraryBenchmark {
                         (proxy, method, arguments) -> switch (method.getName()) {
                             case "getBrokerTimeLowerBoundMs" -> System.currentTimeMillis();
                             case "getPinnedPartitionCount" -> 1;
-                            default -> throw new UnsupportedOperationException(method.getName());
+                            default -> InvocationHandler.invokeDefault(proxy, method, arguments);
                         })));
     }
 

@@ -17,14 +17,14 @@ final class Destination {
     private final String topic;
     private final int partitionCount;
 
-    private final LogDescription.Topic description;
+    private final TopicSettings settings;
     private final TaskScope scope;
     private final int taskPartition;
     private final boolean isPartitionKept;
     private long brokerTimeMs;
 
     Destination(String topic, Partitioning partitioning, ExecutionContext context, int taskCount, TaskScope scope) {
-        description = describeTopic(context, topic);
+        settings = new TopicSettings(topic, context);
         this.topic = topic;
         partitionCount = scope.getOutputPartitionCounts().getCount(topic);
         this.scope = scope;
@@ -50,6 +50,12 @@ final class Destination {
 
     void checkRecord(byte @Nullable [] key, long recordBytes) {
         scope.getAccess().checkAccess();
+        LogDescription.Topic description = settings.getLatest();
+        if (recordBytes <= description.maxRecordBytes() && (key != null || !description.requiresKey())) {
+            return;
+        }
+        scope.requireCurrentSettings();
+        description = settings.getLatest();
         if (recordBytes > description.maxRecordBytes()) {
             throw new RecordTooLargeException("a record for topic " + topic + " has " + recordBytes
                     + " bytes of key, value and headers; the limit is " + description.maxRecordBytes());
@@ -65,7 +71,7 @@ final class Destination {
         if (!acceptsTimestamp(timestampMs)) {
             throw new InvalidRecordException("a record for topic " + topic + " has timestamp " + timestampMs
                     + ", which is " + (timestampMs - brokerTimeMs) + " ms ahead; message.timestamp.after.max.ms is "
-                    + description.maxTimestampLeadMs());
+                    + settings.getLatest().maxTimestampLeadMs());
         }
     }
 
@@ -75,9 +81,14 @@ final class Destination {
     }
 
     private boolean acceptsTimestamp(long timestampMs) {
-        if (timestampMs - brokerTimeMs > description.maxTimestampLeadMs()) {
-            brokerTimeMs = scope.readBrokerTimeMs(timestampMs - description.maxTimestampLeadMs());
+        long maxLeadMs = settings.getLatest().maxTimestampLeadMs();
+        if (timestampMs - brokerTimeMs > maxLeadMs) {
+            brokerTimeMs = scope.readBrokerTimeMs(timestampMs - maxLeadMs);
         }
-        return timestampMs - brokerTimeMs <= description.maxTimestampLeadMs();
+        if (timestampMs - brokerTimeMs <= maxLeadMs) {
+            return true;
+        }
+        scope.requireCurrentSettings();
+        return settings.getLatest().maxTimestampLeadMs() != maxLeadMs && acceptsTimestamp(timestampMs);
     }
 }

@@ -15,6 +15,7 @@ final class InputChecks {
     private final LogQueries queries;
     private final CoveringRequest<Long> brokerTime;
     private final CoveringRequest<Boolean> partitionCount;
+    private final CoveringRequest<Boolean> settings;
     private final @Nullable ResizeGate resizeGate;
 
     /** Timestamps up to this are valid, as of an earlier reading of the brokers' clock. */
@@ -37,12 +38,9 @@ final class InputChecks {
                 queue,
                 "a confirmation that topic " + topic + " still has " + taskCount + " partitions",
                 () -> context.queries().confirmPartitionCount(topic, taskCount));
-        boolean hasState = !(application.stores().isEmpty()
-                && application.timers().isEmpty()
-                && application.windows().isEmpty());
+        settings = new CoveringRequest<>(queue, "the settings of the output topics", queries::refreshDescription);
         // No key moves to a lone partition 0, and the application writes its managed topics by their pinned count.
-        if (hasState
-                && application.partitionCheck() == null
+        if (application.partitionCheck() == null
                 && taskCount > 1
                 && !binding.topic().isManaged()) {
             var evidence = new PartitionerEvidence("partitioner:" + topic, context.partition(), taskCount);
@@ -92,6 +90,10 @@ final class InputChecks {
 
     CoveringRequest<Boolean> getPartitionCountConfirmation() {
         return partitionCount;
+    }
+
+    CoveringRequest<Boolean> getSettingsRefresh() {
+        return settings;
     }
 
     void saveAttributes(Map<String, String> attributes) {

@@ -26,6 +26,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private Cursor cursor;
     private HandoverState handover;
     private boolean hasHandoverChanged;
+    private Runnable handoverCheck = () -> {};
     private FetchedRecords records = FetchedRecords.EMPTY;
     private int index;
     /** The position before {@link #records}; {@link LogReader#EARLIEST} until the first batch of a new input. */
@@ -104,7 +105,15 @@ final class InputQueue implements Handover, AutoCloseable {
         return offset < handover.endOffset();
     }
 
+    /** {@code check} runs before the handover advances, and can throw to prevent that. */
+    void setHandoverCheck(Runnable check) {
+        handoverCheck = check;
+    }
+
     private void advanceHandover(HandoverState update) {
+        if (!handover.isFinal()) {
+            handoverCheck.run();
+        }
         HandoverState previous = handover;
         handover = previous.advanceTo(update);
         hasHandoverChanged |= !handover.equals(previous);

@@ -20,11 +20,17 @@ final class TableFreshness {
     private final ExecutionContext context;
     private final String attributeName;
     private final String valuePrefix;
-    private final long retentionMs;
+    private final TopicSettings settings;
+
+    /** The shortest retention under which Kafka can have removed an unread tombstone. */
+    private long retentionMs;
+
+    private long configuredRetentionMs;
+    private @Nullable Request<Long> retentionChangeTime;
     private long currentAsOfMs = UNKNOWN;
     private boolean isFirstLoad;
     private boolean hasChanged;
-    private long nextRenewalMs = Long.MIN_VALUE;
+    private long lastRenewalMs = Long.MIN_VALUE;
     private @Nullable Request<Long> brokerTime;
     private @Nullable Request<Long> endOffset;
 
@@ -35,7 +41,9 @@ final class TableFreshness {
         LogDescription.Topic topic = Destination.describeTopic(context, partition.topic());
         attributeName = "table:" + partition.topic();
         valuePrefix = "1;" + topic.id() + ";";
+        settings = new TopicSettings(partition.topic(), context);
         retentionMs = topic.tombstoneRetentionMs();
+        configuredRetentionMs = retentionMs;
         String value = context.progress().attributes().getOrDefault(attributeName, "");
         isFirstLoad = startsAfresh || !value.startsWith(valuePrefix);
         if (!isFirstLoad) {
@@ -45,10 +53,12 @@ final class TableFreshness {
 
     /** Advances the renewal. The task has processed every record below {@code position}. */
     void renew(long position) {
+        updateRetention();
         if (retentionMs == Long.MAX_VALUE) {
             return;
         }
-        if (brokerTime == null && context.clock().getMonotonicMs() >= nextRenewalMs) {
+        long intervalMs = Math.max(MIN_RENEWAL_INTERVAL_MS, retentionMs / RENEWALS_PER_RETENTION);
+        if (brokerTime == null && context.clock().getMonotonicMs() >= lastRenewalMs + intervalMs) {
             brokerTime = context.queries().requestBrokerTimeMs();
         }
         if (brokerTime == null || !brokerTime.poll()) {
@@ -65,9 +75,28 @@ final class TableFreshness {
             hasChanged = true;
             brokerTime = null;
             endOffset = null;
-            nextRenewalMs = context.clock().getMonotonicMs()
-                    + Math.max(MIN_RENEWAL_INTERVAL_MS, retentionMs / RENEWALS_PER_RETENTION);
+            lastRenewalMs = context.clock().getMonotonicMs();
+            requestRetentionChangeTime();
         }
+    }
+
+    /** A longer retention counts only if no unread tombstone can have expired before it was set. */
+    private void updateRetention() {
+        long latestMs = settings.getLatest().tombstoneRetentionMs();
+        if (latestMs != configuredRetentionMs) {
+            configuredRetentionMs = latestMs;
+            retentionMs = Math.min(retentionMs, latestMs);
+            requestRetentionChangeTime();
+        }
+        if (retentionChangeTime != null && retentionChangeTime.poll()) {
+            retentionMs = mayHaveMissedTombstone(retentionChangeTime.getResult()) ? retentionMs : latestMs;
+            retentionChangeTime = null;
+        }
+    }
+
+    private void requestRetentionChangeTime() {
+        retentionChangeTime =
+                configuredRetentionMs > retentionMs ? context.queries().requestBrokerTimeMs() : null;
     }
 
     boolean needsCheck() {

@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.Handover;
+import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Output;
@@ -21,6 +22,7 @@ import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
 import dev.attest.runtime.Request;
+import dev.attest.runtime.Stall;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
@@ -59,6 +61,11 @@ final class TaskScope implements TaskContext {
         applicationId = topics.applicationId();
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress(), transaction);
+        if (application.inputs().stream()
+                .anyMatch(input ->
+                        input.mode() != InputMode.UNTIMED && !input.topic().isManaged())) {
+            time.setOwnTimeCheck(() -> requireAttributes("an UNTIMED input's write to a store that expires"));
+        }
         outputPartitionCounts = new OutputPartitionCounts(context);
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null
@@ -91,7 +98,11 @@ final class TaskScope implements TaskContext {
         return handover;
     }
 
-    void addHandover(String topic, Handover handover) {
+    void addHandover(String topic, InputQueue handover) {
+        handover.setHandoverCheck(() -> {
+            getAccess().checkAccess();
+            requireAttributes("the handover of topic " + topic);
+        });
         handoversByTopic.put(topic, handover);
     }
 
@@ -185,6 +196,23 @@ final class TaskScope implements TaskContext {
     CoveringRequest<Boolean> getPartitionCountConfirmation() {
         return Objects.requireNonNull(currentInput, "only a processor can check a key's partition")
                 .getPartitionCountConfirmation();
+    }
+
+    /** Ends the call unless the topics' settings are newer than its record. A handler that fails is retried instead. */
+    void requireCurrentSettings() {
+        if (currentInput != null) {
+            transaction.callInterruptibly(currentInput.getSettingsRefresh()::requireAnswer);
+        }
+    }
+
+    /** Ends the call until commits keep the attribute that {@code subject} needs. */
+    void requireAttributes(String subject) {
+        if (!context.queries().canCommitAttributes()) {
+            throw transaction.interruptCall(new PendingAnswerException(
+                    "feature level 2, which " + subject + " needs. See 'attest upgrade'",
+                    context.queries()::canCommitAttributes,
+                    Stall.Cause.UPGRADE_PENDING));
+        }
     }
 
     /** Returns an earlier reading of the brokers' clock if that has reached {@code sufficientMs}, and else a new one. */

@@ -21,6 +21,7 @@ final class TaskTime {
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
+    private Runnable ownTimeCheck = () -> {};
 
     /** {@code transaction} is null for a read of committed state, which has no time of its own. */
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
@@ -31,6 +32,11 @@ final class TaskTime {
                 getStoreTime(name.substring(ATTRIBUTE_PREFIX.length())).ownTimeMs = Long.parseLong(value);
             }
         });
+    }
+
+    /** {@code check} runs before a store gets its own time, and can throw to prevent that. */
+    void setOwnTimeCheck(Runnable check) {
+        ownTimeCheck = check;
     }
 
     long getStreamTimeMs() {
@@ -108,6 +114,9 @@ final class TaskTime {
 
         /** Own time starts below stream time only if {@code isEmpty}, so that no expired entry returns. */
         void beginWrite(boolean isEmpty) {
+            if (startsOwnTime()) {
+                ownTimeCheck.run();
+            }
             if ((isRecordUntimed || isOwn()) && getCallTimeMs() > ownTimeMs) {
                 Objects.requireNonNull(transaction, "committed state is read-only")
                         .enlist(this);

@@ -1,6 +1,7 @@
 package dev.attest.program;
 
 import dev.attest.api.Partitioner;
+import dev.attest.log.LogDescription;
 import dev.attest.runtime.Request;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,19 @@ public interface LogQueries {
     /** Returns whether the worker is about to stop, and should process only what empties its repartition topics. */
     default boolean isDraining() {
         return false;
+    }
+
+    /** Returns the latest description of the topics, of which {@code initial} is an earlier one. */
+    default LogDescription getLatestDescription(LogDescription initial) {
+        return initial;
+    }
+
+    /** Succeeds once {@link #getLatestDescription} is newer than this call. */
+    Request<Boolean> refreshDescription();
+
+    /** Returns whether commits keep the task's attributes, which they do from feature level 2 on. */
+    default boolean canCommitAttributes() {
+        return true;
     }
 
     /** Succeeds only if {@code topic} still has {@code partitionCount} partitions. Otherwise all tasks are about to halt. */

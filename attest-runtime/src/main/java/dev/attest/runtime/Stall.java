@@ -50,7 +50,8 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         SUSPENDED(13, true),
         BACKLOG(14, false),
         HANDOVER(20, false),
-        PARTITIONER_PENDING(21, false);
+        PARTITIONER_PENDING(21, false),
+        UPGRADE_PENDING(25, false);
 
         private final int code;
         private final boolean canBeLocal;

@@ -6,6 +6,7 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import dev.attest.program.LogQueries;
@@ -61,6 +62,26 @@ public final class SharedQueries {
             @Override
             public Request<Long> requestBrokerTimeMs() {
                 return startRequest("read the brokers' clock", brokerClock::requestTimeMs);
+            }
+
+            @Override
+            public LogDescription getLatestDescription(LogDescription initial) {
+                return monitor.getDescription();
+            }
+
+            @Override
+            public Request<Boolean> refreshDescription() {
+                long ticket = monitor.requestCheck();
+                return startRequest(
+                        "read the topics' settings",
+                        () -> monitor.hasPassed(ticket)
+                                ? CompletableFuture.completedFuture(true)
+                                : CompletableFuture.failedFuture(new LogException("the check has not passed", null)));
+            }
+
+            @Override
+            public boolean canCommitAttributes() {
+                return monitor.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2) || isDryRun;
             }
 
             @Override

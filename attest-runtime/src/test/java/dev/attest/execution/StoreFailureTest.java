@@ -26,6 +26,7 @@ import dev.attest.store.StoreException;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.WriteBuffer;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -140,19 +141,16 @@ class StoreFailureTest {
                         () -> {},
                         createFake(
                                 LogQueries.class,
-                                Map.of(
-                                        "getBrokerTimeLowerBoundMs",
-                                        () -> 0L,
-                                        "getPinnedPartitionCount",
-                                        () -> 1,
-                                        "isDraining",
-                                        () -> false))));
+                                Map.of("getBrokerTimeLowerBoundMs", () -> 0L, "getPinnedPartitionCount", () -> 1))));
     }
 
     /** Every method without a result throws {@link #failure}. */
     private <T> T createFake(Class<T> type, Map<String, Supplier<Object>> results) {
-        return type.cast(
-                Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
+                    if (type == LogQueries.class && method.isDefault()) {
+                        return InvocationHandler.invokeDefault(proxy, method, arguments);
+                    }
                     if (!results.containsKey(method.getName())) {
                         throw failure;
                     }

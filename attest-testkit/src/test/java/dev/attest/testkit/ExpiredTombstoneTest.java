@@ -20,6 +20,8 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No join finds a row whose tombstone has expired unread. */
 class ExpiredTombstoneTest {
@@ -85,6 +87,24 @@ class ExpiredTombstoneTest {
         deployment.scheduler.runFor(2 * RETENTION_MS);
         deployment.deploy(JOIN, 0);
         assertThat(joinRecord()).containsExactly("[kept=1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void runningTaskFollowsAChangedRetention(boolean isShortened) {
+        deployment.cluster.setTombstoneRetentionMs(isShortened ? 100 * RETENTION_MS : RETENTION_MS);
+        deployment.deploy(JOIN, 0);
+        deployment.cluster.setTombstoneRetentionMs(isShortened ? RETENTION_MS : 100 * RETENTION_MS);
+        deployment.scheduler.runFor(60_000);
+        var connection = deployment.getWorker(0).getLog().getConnection();
+        connection.setRoutesDown(route -> new TopicPartition("rows", 0).equals(route.target()));
+        deployment.settle();
+
+        deleteAndCompact(2 * RETENTION_MS);
+        connection.setRoutesDown(route -> false);
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(deployment.readControl().getTask(0).halt() != null).isEqualTo(isShortened);
     }
 
     @Test

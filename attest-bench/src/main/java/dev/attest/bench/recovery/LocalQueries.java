@@ -23,6 +23,11 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
     }
 
     @Override
+    public Request<Boolean> refreshDescription() {
+        return createAnswer(true);
+    }
+
+    @Override
     public Request<Boolean> confirmPartitionCount(String topic, int partitionCount) {
         return createAnswer(true);
     }

@@ -107,6 +107,11 @@ public final class SimulatedCluster {
         }
     }
 
+    public void setMaxRecordBytes(String name, int maxRecordBytes) {
+        Topic topic = getTopic(name);
+        topics.put(name, new Topic(topic.id(), topic.partitions(), maxRecordBytes));
+    }
+
     public void addPartition(String topic) {
         List<SimulatedPartition> partitions = getTopic(topic).partitions();
         partitions.add(new SimulatedPartition(scheduler, new TopicPartition(topic, partitions.size())));
