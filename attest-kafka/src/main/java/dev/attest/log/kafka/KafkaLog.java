@@ -451,7 +451,10 @@ public final class KafkaLog implements Log {
     }
 
     private int recordMaxMessageBytes(TopicState topic) {
-        int limitBytes = (int) topic.getNumber("max.message.bytes");
+        // A broker also refuses a batch that exceeds one segment.
+        int limitBytes = (int) Math.min(
+                topic.getNumber("max.message.bytes"),
+                Long.parseLong(topic.settings().getOrDefault("segment.bytes", String.valueOf(Integer.MAX_VALUE))));
         maxMessageBytes.put(topic.getName(), limitBytes);
         return limitBytes;
     }
