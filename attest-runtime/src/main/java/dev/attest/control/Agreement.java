@@ -2,12 +2,14 @@ package dev.attest.control;
 
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Identity;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +109,30 @@ public final class Agreement {
         return List.copyOf(storedStores.values());
     }
 
+    /** Returns the history, with only the last of consecutive definitions that have the same topics and stores. */
+    List<Definition> listDistinctDefinitions() {
+        return IntStream.range(0, history.size())
+                .filter(index -> index == history.size() - 1
+                        || !history.get(index)
+                                .value()
+                                .hasSameParts(history.get(index + 1).value()))
+                .mapToObj(index -> history.get(index).value())
+                .toList();
+    }
+
+    /** Returns whether {@code topic} became an input after {@code commit}, whose claim offset can be of a former control topic. */
+    public boolean isInputAddedAfter(String topic, CommitHeader commit) {
+        int knownCount = ControlAttributes.parseDefinitions(commit).size();
+        if (knownCount == 0) {
+            return isInputAddedAfter(topic, commit.claimOffset());
+        }
+        List<Definition> definitions = listDistinctDefinitions();
+        return definitions.stream()
+                .limit(definitions.size() - 1L)
+                .skip(knownCount - 1L)
+                .anyMatch(earlier -> !earlier.isInput(topic));
+    }
+
     /** Returns whether {@code topic} became an input after the control record at {@code controlOffset}. */
     public boolean isInputAddedAfter(String topic, long controlOffset) {
         for (int index = history.size() - 1; index > 0 && history.get(index).offset() > controlOffset; index--) {
@@ -117,7 +143,7 @@ public final class Agreement {
         return false;
     }
 
-    boolean hasRemovedTopic(String topic) {
+    public boolean hasRemovedTopic(String topic) {
         return !definition.topics().containsKey(topic)
                 && history.stream().anyMatch(epoch -> epoch.value().topics().containsKey(topic));
     }

@@ -44,4 +44,18 @@ public final class OutputPartitionCounts {
     void saveAttributes(Map<String, String> attributes) {
         attributes.putAll(usedAttributes);
     }
+
+    /** Returns the partition count that the task has used for each output. */
+    public static Map<String, Integer> parseCounts(InputProgress progress) {
+
+        Map<String, Integer> parsed = new TreeMap<>();
+        progress.attributes().forEach((name, value) -> {
+            if (name.startsWith(ATTRIBUTE_PREFIX)) {
+                parsed.put(
+                        name.substring(ATTRIBUTE_PREFIX.length()),
+                        Integer.parseInt(value.substring(value.indexOf(';') + 1)));
+            }
+        });
+        return parsed;
+    }
 }

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlView;
@@ -41,6 +42,7 @@ public final class DamagedLog implements AutoCloseable {
     private @Nullable Log writingLog;
     private final Map<String, UUID> topicIds = new HashMap<>();
     private @Nullable Map<TopicPartition, Long> publishedOffsets;
+    private final Map<String, Boolean> deletedTopics = new HashMap<>();
     private int changeCount;
 
     public DamagedLog(RecoveryEnvironment environment, boolean isDryRun) {
@@ -82,6 +84,19 @@ public final class DamagedLog implements AutoCloseable {
                                 describeTopics(List.of(name)).topics().get(name))
                         .orElseThrow(() -> new IllegalStateException("create topic " + name + " first"))
                         .id());
+    }
+
+    /** Returns whether a rollback has removed {@code topic}. Its position is kept, but no task reads it. */
+    boolean isRemoved(String topic) {
+        Agreement agreement = control.getAgreement();
+        return agreement != null && agreement.hasRemovedTopic(topic);
+    }
+
+    /** Returns whether {@code topic} was deleted after a rollback had removed it. */
+    boolean isDeleted(String topic) {
+        return isRemoved(topic)
+                && deletedTopics.computeIfAbsent(
+                        topic, name -> describeTopics(List.of(name)).topics().isEmpty());
     }
 
     /** Returns the inputs for which the task once committed a position after that of {@code progress}, as far as the consumer group knows. */

@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +33,23 @@ final class FormerPositions {
      */
     static InputProgress markPositions(
             DamagedLog log, InputProgress progress, Function<String, @Nullable UUID> pinnedIds, boolean isSameCluster) {
+        return markPositions(log, progress, pinnedIds, isSameCluster, isSameCluster ? log::isRemoved : log::isDeleted);
+    }
+
+    private static InputProgress markPositions(
+            DamagedLog log,
+            InputProgress progress,
+            Function<String, @Nullable UUID> pinnedIds,
+            boolean isSameCluster,
+            Predicate<String> isExempt) {
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
-        SortedMap<String, UUID> currentIds = new TreeMap<>();
+        SortedMap<String, UUID> currentIds = new TreeMap<>(progress.topicIds());
+        currentIds.keySet().retainAll(positions.keySet());
         progress.positions().forEach((topic, position) -> {
+            // The position keeps its topic ID, by which a worker decides on it if the input is added again.
+            if (isExempt.test(topic)) {
+                return;
+            }
             UUID id =
                     progress.topicIds().containsKey(topic) ? progress.topicIds().get(topic) : pinnedIds.apply(topic);
             currentIds.put(topic, log.getTopicId(topic));
@@ -50,7 +65,7 @@ final class FormerPositions {
 
     /** Returns the progress of a commit in the pinned changelog. A repin has marked the positions that lack a topic ID. */
     static InputProgress getProgress(DamagedLog log, CommitHeader lastCommit) {
-        return markPositions(log, lastCommit.progress(), log::getTopicId, false);
+        return markPositions(log, lastCommit.progress(), log::getTopicId, false, log::isRemoved);
     }
 
     static boolean isFormer(InputPosition position) {

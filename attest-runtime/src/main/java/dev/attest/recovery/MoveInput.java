@@ -49,6 +49,9 @@ public final class MoveInput {
             Repin.requireOwnOffsets(log, partition);
             PositionPlan plan = new PositionPlan(log, partition, last, policy);
             plan.getProgress().positions().forEach((topic, position) -> {
+                if (log.isRemoved(topic) && !FormerPositions.isFormer(position)) {
+                    return;
+                }
                 TopicPartition input = new TopicPartition(topic, partition);
                 InputPosition target = findTarget(log, input, position, requested.get(topic), keepsOffsets);
                 if (target != null) {
@@ -84,7 +87,6 @@ public final class MoveInput {
                 plan.acceptGaps(topic, InputProbe.getOffsets(log, input).end());
             }
         }
-        return;
     }
 
     private static @Nullable InputPosition findTarget(

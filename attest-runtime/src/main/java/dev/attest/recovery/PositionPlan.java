@@ -134,6 +134,10 @@ final class PositionPlan {
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         if (!policy.maySkip() && task.lacksResults(log, progress)) {
+            requireAcceptance(
+                    task.hasOffsetOfLastResult(),
+                    "its last result belongs to an earlier history of " + topic
+                            + ", so later results can be missing. Pass --skip-results to continue without them");
             long offset = planRewind(task, resultsEnd, "");
             requireAcceptance(
                     offset >= task.inputs().getStartOffset(),

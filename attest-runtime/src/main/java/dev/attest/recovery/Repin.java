@@ -4,12 +4,9 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.Identities;
-import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -78,9 +75,9 @@ public final class Repin {
             throw new IllegalStateException(refusal);
         });
         if (pinned.isEmpty()) {
-            List<Optional<CommitHeader>> lastCommits = listLastCommits(log);
-            fenceAllSessions(log);
-            restoreFeatureLevel(log, lastCommits);
+            ControlRestoration.fenceAllSessions(log);
+            ControlRestoration.restoreRecords(
+                    log, listLastCommits(log).stream().flatMap(Optional::stream).toList());
         }
         Map<String, UUID> formerIds = getFormerIds(pinned, actual);
         boolean isSameCluster = !pinned.isEmpty()
@@ -91,7 +88,7 @@ public final class Repin {
         writeIdentity(
                 log,
                 "pin the current topics " + actual.topics().keySet(),
-                pinned.isEmpty() ? streamCommittedStores(log) : streamPinnedStores(log));
+                pinned.isEmpty() ? ControlRestoration.streamCommittedStores(log) : streamPinnedStores(log));
     }
 
     /** Returns why a changed partition count rules out a repin, and what to do instead. */
@@ -133,30 +130,6 @@ public final class Repin {
 
     private static Stream<StoreDefinition> streamPinnedStores(DamagedLog log) {
         return log.getControl().getIdentities().stream().flatMap(identity -> identity.stores().values().stream());
-    }
-
-    /** Without these windows, the next worker could pin a shorter one. */
-    private static Stream<StoreDefinition> streamCommittedStores(DamagedLog log) {
-        return IntStream.range(0, log.getSource().getPartitionCount())
-                .boxed()
-                .flatMap(partition -> listCommittedStores(log.getSource(), partition).stream());
-    }
-
-    /** An operator's commits of positions name no store. */
-    private static List<StoreDefinition> listCommittedStores(ChangelogSource source, int partition) {
-        OffsetRange range = source.getOffsets(partition);
-        List<StoreDefinition> stores = new ArrayList<>();
-        long startOffset = range.end();
-        for (long span = 16; stores.isEmpty() && startOffset > range.start(); span *= 16) {
-            startOffset = Math.max(range.start(), range.end() - span);
-            source.readCommits(partition, startOffset, 0, ChangelogSource.UnreadableRecords.SKIP, commit -> {
-                if (!commit.record().listStores().isEmpty()) {
-                    stores.clear();
-                    stores.addAll(commit.record().listStores());
-                }
-            });
-        }
-        return stores;
     }
 
     /** Replaces the identity records by one that has the current topics and each store's longest window. */
@@ -259,7 +232,8 @@ public final class Repin {
         Map<String, UUID> ids = last.progress().topicIds();
         if (!ids.isEmpty()) {
             return ids.entrySet().stream()
-                    .noneMatch(entry -> log.getTopicId(entry.getKey()).equals(entry.getValue()));
+                    .noneMatch(entry -> !log.isDeleted(entry.getKey())
+                            && log.getTopicId(entry.getKey()).equals(entry.getValue()));
         }
         // Format version 1 has no topic IDs. An original's last commit is followed by its transaction marker, which is
         // no record.
@@ -275,38 +249,6 @@ public final class Repin {
                                 Integer.MAX_VALUE)
                         == endOffset - offset
                 || !log.getSource().canRebuild(partition);
-    }
-
-    /** The level must never decrease. A leader heartbeat of version 2 would outrank every later one of version 1. */
-    private static void restoreFeatureLevel(DamagedLog log, List<Optional<CommitHeader>> lastCommits) {
-        int number = IntStream.concat(
-                        lastCommits.stream()
-                                .flatMap(Optional::stream)
-                                .mapToInt(last -> last.getVersion().getNumber()),
-                        log.getControl().getRecentLeaderHeartbeats().stream()
-                                .mapToInt(leaderHeartbeat ->
-                                        leaderHeartbeat.value().payload()[0]))
-                .max()
-                .orElse(0);
-        if (number > log.getControl().getFeatureLevel().getNumber()) {
-            ControlRecord level = new ControlRecord.Level(FeatureLevel.fromNumber(number));
-            log.applyChange(
-                    "restore feature level " + number,
-                    () -> log.readBack(log.getControlWriter().append(level)));
-        }
-    }
-
-    /** The claims were lost with the control topic, so no later owner would fence their sessions. */
-    private static void fenceAllSessions(DamagedLog log) {
-        List<UUID> sessionIds = log.getEnvironment().listTransactionalIds().stream()
-                .flatMap(id -> log.getTopics().findSessionId(id).stream())
-                .toList();
-        log.applyChange(
-                "fence " + sessionIds.size() + " session(s)",
-                () -> sessionIds.stream()
-                        .map(log.getWritingLog()::fence)
-                        .toList()
-                        .forEach(fence -> log.waitForResult("the fence of a session", fence)));
     }
 
     /** Returns whether the task's commits are mirrored ones, which can name offsets of the former changelog. */

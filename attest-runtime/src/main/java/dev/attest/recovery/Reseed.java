@@ -219,7 +219,7 @@ public final class Reseed {
             return FormerPositions.isFormer(logged);
         }
         long lead = FormerPositions.getOriginalOffset(disk) - FormerPositions.getOriginalOffset(logged);
-        if (lead <= 0 || FormerPositions.isFormer(disk)) {
+        if (lead <= 0 || log.isRemoved(input.topic()) || FormerPositions.isFormer(disk)) {
             return lead >= 0;
         }
         InputPosition unread = InputProbe.findFirstUnread(log, input, disk);

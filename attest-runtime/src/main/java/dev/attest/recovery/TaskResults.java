@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord.PinnedTopic;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.store.InputProgress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -32,7 +32,7 @@ record TaskResults(TopicPartition input, SummaryReader inputs, SummaryReader.Tai
             return null;
         }
         // After the loss of the control topic, only commits name the topics.
-        Map<String, Integer> usedCounts = parseCounts(progress);
+        Map<String, Integer> usedCounts = OutputPartitionCounts.parseCounts(progress);
         Set<String> topics = new TreeSet<>(log.getTopics().outputs());
         topics.addAll(usedCounts.keySet());
         topics.addAll(progress.positions().keySet());
@@ -130,17 +130,5 @@ record TaskResults(TopicPartition input, SummaryReader inputs, SummaryReader.Tai
     boolean hasOffsetOfLastResult() {
         return inputs.readRecords(getEndOffset() - 1, getEndOffset(), 1).stream()
                 .allMatch(record -> results.getRecord(0).isResultOf(record, false));
-    }
-
-    /** Returns the partition count that the task has used for each output. */
-    private static Map<String, Integer> parseCounts(InputProgress progress) {
-        String prefix = "partitions:";
-        Map<String, Integer> parsed = new TreeMap<>();
-        progress.attributes().forEach((name, value) -> {
-            if (name.startsWith(prefix)) {
-                parsed.put(name.substring(prefix.length()), Integer.parseInt(value.substring(value.indexOf(';') + 1)));
-            }
-        });
-        return parsed;
     }
 }

@@ -58,9 +58,7 @@ final class AgreedStores {
     static InputProgress rewindAddedTables(CommitHeader last, Topics topics, Agreement agreement) {
         SortedMap<String, InputPosition> positions =
                 new TreeMap<>(last.progress().positions());
-        positions
-                .keySet()
-                .removeIf(topic -> topics.isTable(topic) && agreement.isInputAddedAfter(topic, last.claimOffset()));
+        positions.keySet().removeIf(topic -> topics.isTable(topic) && agreement.isInputAddedAfter(topic, last));
         return last.progress().withPositions(positions);
     }
 

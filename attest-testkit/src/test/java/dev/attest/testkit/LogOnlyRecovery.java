@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Runs those recovery actions on a {@link Deployment} that need neither a disk nor stopped workers. */
+/** Runs those recovery actions on a {@link Deployment} that need no disk. */
 record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
     @Override
     public String getApplicationId() {
@@ -68,12 +68,14 @@ record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
 
     @Override
     public void requireStoppedWorkers() {
-        throw new UnsupportedOperationException();
+        if (deployment.getWorker(0) != null) {
+            throw new IllegalStateException("worker 0 is running");
+        }
     }
 
     @Override
     public List<String> listTransactionalIds() {
-        throw new UnsupportedOperationException();
+        return List.of();
     }
 
     @Override

@@ -1,8 +1,12 @@
 package dev.attest.faults.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
@@ -34,5 +38,20 @@ class Level1RecoveryTest extends RecoveryTestBase {
         });
 
         assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("has no commit");
+    }
+
+    @Test
+    void repinOfALostControlTopicHoldsTheLevelAndPinsTheStores() {
+        TopicPartition control = environment.getTopics().getControl();
+        recreateTopic(control.topic());
+
+        runAction(Repin::replaceIdentity);
+
+        assertThat(environment.cluster().getPartition(control).readCommitted(0).stream()
+                        .filter(record -> record.value() != null)
+                        .map(record -> ControlCodec.decodeValue(record.value())))
+                .contains(new ControlRecord.LevelHold())
+                .anyMatch(record -> record instanceof ControlRecord.Identity identity
+                        && identity.stores().containsKey("seen-ids"));
     }
 }

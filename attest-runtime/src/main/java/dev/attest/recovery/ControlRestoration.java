@@ -1,0 +1,106 @@
+package dev.attest.recovery;
+
+import dev.attest.control.ControlAttributes;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.Definition;
+import dev.attest.log.OffsetRange;
+import dev.attest.runtime.RandomIds;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.StoreDefinition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Derives from the tasks' commits what a lost control topic has held. */
+final class ControlRestoration {
+    private ControlRestoration() {}
+
+    static void restoreRecords(DamagedLog log, List<CommitHeader> lastCommits) {
+        restoreFeatureLevel(log, lastCommits);
+        restoreDefinitions(log, lastCommits);
+    }
+
+    /** The level must never decrease. A leader heartbeat of version 2 would outrank every later one of version 1. */
+    private static void restoreFeatureLevel(DamagedLog log, List<CommitHeader> lastCommits) {
+        int number = IntStream.concat(
+                        lastCommits.stream().mapToInt(ControlAttributes::getLevelNumber),
+                        log.getControl().getRecentLeaderHeartbeats().stream()
+                                .mapToInt(leaderHeartbeat ->
+                                        leaderHeartbeat.value().payload()[0]))
+                .max()
+                .orElse(0);
+        // The hold and the absent workers of older releases were lost, and a raised level cannot be lowered.
+        if (number < FeatureLevel.LATEST.getNumber() && !log.getControl().isLevelHeld()) {
+            log.applyChange(
+                    "hold the feature level. Run 'attest upgrade release' once all workers have this release",
+                    () -> log.readBack(log.getControlWriter().append(new ControlRecord.LevelHold())));
+        }
+        if (number > log.getControl().getFeatureLevel().getNumber()) {
+            ControlRecord level = new ControlRecord.Level(FeatureLevel.fromNumber(number));
+            log.applyChange(
+                    "restore feature level " + number,
+                    () -> log.readBack(log.getControlWriter().append(level)));
+        }
+    }
+
+    /** The history tells which generation of a store is in use, and which stores and inputs a rollback has removed. */
+    private static void restoreDefinitions(DamagedLog log, List<CommitHeader> lastCommits) {
+        List<Definition> definitions = lastCommits.stream()
+                .map(ControlAttributes::parseDefinitions)
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        if (definitions.isEmpty() || lastCommits.stream().anyMatch(ControlAttributes::hasStaleDefinitions)) {
+            return;
+        }
+        log.applyChange("restore " + definitions.size() + " definitions", () -> {
+            for (int index = 0; index < definitions.size(); index++) {
+                log.readBack(log.getControlWriter()
+                        .append(new ControlRecord.Proposal(
+                                index + 1,
+                                RandomIds.createId(log.getEnvironment().getRandom()),
+                                definitions.get(index))));
+            }
+        });
+    }
+
+    /** Without these windows, the next worker could pin a shorter one. */
+    static Stream<StoreDefinition> streamCommittedStores(DamagedLog log) {
+        return IntStream.range(0, log.getSource().getPartitionCount())
+                .boxed()
+                .flatMap(partition -> listCommittedStores(log.getSource(), partition).stream());
+    }
+
+    /** An operator's commits of positions name no store. */
+    private static List<StoreDefinition> listCommittedStores(ChangelogSource source, int partition) {
+        OffsetRange range = source.getOffsets(partition);
+        List<StoreDefinition> stores = new ArrayList<>();
+        long startOffset = range.end();
+        for (long span = 16; stores.isEmpty() && startOffset > range.start(); span *= 16) {
+            startOffset = Math.max(range.start(), range.end() - span);
+            source.readCommits(partition, startOffset, 0, ChangelogSource.UnreadableRecords.SKIP, commit -> {
+                if (!commit.record().listStores().isEmpty()) {
+                    stores.clear();
+                    stores.addAll(commit.record().listStores());
+                }
+            });
+        }
+        return stores;
+    }
+
+    /** The claims were lost with the control topic, so no later owner would fence their sessions. */
+    static void fenceAllSessions(DamagedLog log) {
+        List<UUID> sessionIds = log.getEnvironment().listTransactionalIds().stream()
+                .flatMap(id -> log.getTopics().findSessionId(id).stream())
+                .toList();
+        log.applyChange(
+                "fence " + sessionIds.size() + " session(s)",
+                () -> sessionIds.stream()
+                        .map(log.getWritingLog()::fence)
+                        .toList()
+                        .forEach(fence -> log.waitForResult("the fence of a session", fence)));
+    }
+}
