@@ -3,12 +3,15 @@ package dev.attest.cli.importer;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads CSV with a header line. The separator is the one under which that line has a merchant_id column. */
 final class CsvRowReader implements RowReader {
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    private static final Pattern QUOTED_CHARACTER = Pattern.compile("[\",;\t\r\n]");
     private static final int MAX_FIELD_LENGTH = 1 << 20;
 
     /** The gzip header that an export writes. A file that another tool has saved again has another one, or none. */
@@ -37,6 +41,12 @@ final class CsvRowReader implements RowReader {
     private String separatorPattern = "";
     private long lineNumber = 1;
     private boolean hasExportHeader;
+
+    /** The columns that the last row has enclosed in quotes. */
+    private final BitSet quotedColumns = new BitSet();
+
+    /** Whether the file can be a database's tab-separated dump, in which quotes are part of a value. */
+    private boolean mayHaveLiteralQuotes;
 
     CsvRowReader(Path file) {
         this.file = file;
@@ -62,6 +72,18 @@ final class CsvRowReader implements RowReader {
 
     @Override
     public void checkRow(Map<Field, String> row) throws InvalidRowException {
+        for (int index = quotedColumns.nextSetBit(0);
+                mayHaveLiteralQuotes && index >= 0 && index < columns.size();
+                index = quotedColumns.nextSetBit(index + 1)) {
+            Field field = columns.get(index);
+            if ((field == Field.MERCHANT_ID || field == Field.PAYMENT_ID)
+                    && !QUOTED_CHARACTER.matcher(row.getOrDefault(field, "")).find()) {
+                throw RowDecoder.createError(
+                        row,
+                        field,
+                        "no quotes, which a tab-separated dump means literally; use JSON Lines, whose IDs are read exactly");
+            }
+        }
         if (!hasExportHeader || !row.containsKey(Field.EXPORT_VERSION)) {
             AlteredIds.checkId(Field.MERCHANT_ID, row.getOrDefault(Field.MERCHANT_ID, ""));
             AlteredIds.checkId(Field.PAYMENT_ID, row.getOrDefault(Field.PAYMENT_ID, ""));
@@ -86,13 +108,22 @@ final class CsvRowReader implements RowReader {
         }
         for (char separator : SEPARATORS) {
             close();
+            quotedColumns.clear();
             reader = CsvReader.builder()
                     .fieldSeparator(separator)
                     .detectBomHeader(true)
                     .allowExtraFields(true)
                     .allowMissingFields(true)
                     .maxBufferSize(MAX_FIELD_LENGTH)
-                    .ofCsvRecord(RowReader.openContent(file));
+                    .build(
+                            CsvRecordHandler.of(handler -> handler.fieldModifier(new FieldModifier() {
+                                @Override
+                                public String modify(long line, int index, boolean isQuoted, String value) {
+                                    quotedColumns.set(index, isQuoted);
+                                    return value;
+                                }
+                            })),
+                            RowReader.openContent(file));
             records = reader.iterator();
             List<String> names;
             try {
@@ -103,6 +134,7 @@ final class CsvRowReader implements RowReader {
             }
             if (names.stream().anyMatch(name -> Field.findByName(name) == Field.MERCHANT_ID)) {
                 mapColumns(names);
+                mayHaveLiteralQuotes = separator == '\t' && quotedColumns.isEmpty();
                 separatorPattern = Pattern.quote(String.valueOf(separator));
                 return;
             }

@@ -1,12 +1,9 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
-import dev.attest.control.ControlView;
-import dev.attest.control.Definition;
 import dev.attest.execution.HandoverState;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.payments.Payments;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -64,6 +61,7 @@ final class Cutover {
                 checkTask(position, getState(progress.get(position.partition())), logEnds[position.partition()]));
         new RestoreState(properties)
                 .checkCutover(positions, input.description().topicId().toString());
+        Optional.ofNullable(positions.get(0).content()).ifPresent(this::checkOutput);
         if (!properties.containsKey(RestoreState.IMPORTED)
                 && positions.get(0).content() == null
                 && progress.stream().allMatch(task -> task.streamTimeMs() == 0)
@@ -126,8 +124,9 @@ final class Cutover {
      */
     long[] followGroup(String groupId, GroupFence fence, ReplayCheck replay, boolean isKnownStopped)
             throws InterruptedException {
-        ControlView control = tasks.readControl();
-        ProducerFence producers = new ProducerFence(input.admin(), groupId, findOutputTopic(control), output::println);
+        ApplicationMetadata metadata = tasks.readMetadata();
+        String outputTopic = metadata.findOutputTopic().orElseThrow();
+        ProducerFence producers = new ProducerFence(input.admin(), groupId, outputTopic, output::println);
         List<long[]> history = new ArrayList<>();
         String memberSeen = MEMBER_SEEN_PREFIX + DigestUtils.sha256Hex(groupId);
         boolean hasTakenOver = handovers.stream().anyMatch(HandoverState::isFinal);
@@ -140,7 +139,7 @@ final class Cutover {
             history.add(offsets);
             long[] expected = history.size() > MAX_LAG_POLLS ? history.remove(0) : history.get(0);
             long[] actual = input.toArray(input.fetchCommitted(tasks.applicationId()), startOffsets);
-            long lag = replay.measureLag(actual, expected);
+            long lag = replay.measureLag(actual, isSourceGroup && isKnownStopped ? offsets : expected);
             boolean isReportDue = pollCount % MAX_LAG_POLLS == 0;
             if (isReportDue) {
                 stalledTask = replay.findStalledTask();
@@ -148,7 +147,7 @@ final class Cutover {
             GroupFence.State state = fence.fetchState();
             if (!isStopDetectable && state != GroupFence.State.EMPTY) {
                 isStopDetectable = true;
-                if (control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+                if (metadata.hasLevel3()) {
                     session.sendProperties(Map.of(memberSeen, RestoreState.TRUE));
                     session.flushBatches();
                 }
@@ -156,13 +155,16 @@ final class Cutover {
             if (hasTakenOver || (lag == 0 && stalledTask == null)) {
                 if (!isStopDetectable) {
                     throw new ConfigurationException(
-                            "Consumer group " + groupId
+                            "Caught up, but consumer group " + groupId
                                     + " has no member that could show a stop. Stop the old system, then repeat this command with --old-system-stopped");
                 }
                 var committed = fence.pollFinalOffsets(input.listPartitions(), producers::pollFence);
                 if (committed.isPresent()) {
                     long[] finalOffsets = checkGroupOffsets(groupId, committed.get());
                     requireNoOverlap(groupId, finalOffsets);
+                    if (isSourceGroup && !hasTakenOver) {
+                        replay.compareResults(tasks, positions, outputTopic, output);
+                    }
                     return finalOffsets;
                 }
             }
@@ -198,12 +200,15 @@ final class Cutover {
         };
     }
 
-    private static String findOutputTopic(ControlView control) {
-        Definition definition = Objects.requireNonNull(control.getAgreement()).getDefinition();
-        return definition.topics().keySet().stream()
-                .filter(topic -> !definition.isInput(topic))
-                .findFirst()
-                .orElseThrow();
+    /** An application ignores partitions that were added to its output, but a new one uses them. */
+    private void checkOutput(TaskContent content) {
+        String actual = tasks.readMetadata().describeOutput();
+        if (!actual.equals(content.output()) && content.output().startsWith(actual.split("/", -1)[0] + "/")) {
+            throw new ConfigurationException(
+                    "The exported application used fewer partitions of the output, so a merchant's results"
+                            + " could be read out of order. Let every reader reach the end of the output, then pass a copy of "
+                            + SnapshotPosition.FILE_NAME + " with only its first four columns");
+        }
     }
 
     private void requireNoOverlap(String groupId, long[] offsets) {

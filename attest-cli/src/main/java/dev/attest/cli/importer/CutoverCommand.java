@@ -6,9 +6,11 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
-import dev.attest.log.kafka.KafkaLog;
+import dev.attest.execution.HandoverState;
+import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
-import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -81,6 +83,7 @@ public final class CutoverCommand implements Callable<Integer> {
                 runCutover(admin, fence);
             } else if (fence != null) {
                 if (Set.of(GroupFence.State.JOINING, GroupFence.State.FENCED).contains(fence.fetchState())) {
+                    requireNoPendingHandover(admin);
                     fence.releaseFence();
                 }
                 output.println("Consumer group " + groupId + " is not fenced any more.");
@@ -90,6 +93,28 @@ public final class CutoverCommand implements Callable<Integer> {
                     "A request to " + connection.getBootstrapServers() + " failed: " + e.getCause(), e);
         }
         return Main.SUCCESS;
+    }
+
+    /** A task would apply a final handover beside the old system, once that has restarted. */
+    private void requireNoPendingHandover(Admin admin) throws InterruptedException, ExecutionException {
+        AttestConfig config = connection.createConfig();
+        String importTopic = Payments.IMPORTS.resolveName(config.getApplicationId());
+        if (!admin.listTopics().names().get().contains(importTopic)) {
+            return;
+        }
+        long[] ends = InputOffsets.open(admin, importTopic).fetchOffsets(OffsetSpec.latest());
+        try (ChangelogSource changelog = TaskReports.openChangelog(config)) {
+            for (int partition = 0; partition < ends.length; partition++) {
+                InputProgress progress = TaskReports.readLastProgress(changelog, partition);
+                InputPosition position = progress.positions().get(importTopic);
+                if (!HandoverState.fromProgress(progress, inputTopic).isFinal()
+                        && ends[partition] > (position == null ? 0 : position.offset())) {
+                    throw new ConfigurationException(
+                            "Task " + partition + " has not read topic " + importTopic
+                                    + " to its end, and can still take over. Start the workers and finish the cut-over, or abandon it with 'attest reset'");
+                }
+            }
+        }
     }
 
     private void runCutover(Admin admin, @Nullable GroupFence fence)
@@ -117,8 +142,7 @@ public final class CutoverCommand implements Callable<Integer> {
         }
         try (ReplayCheck replay = new ReplayCheck(connection, input);
                 ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
-                ChangelogSource changelog = new ChangelogSource(
-                        KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new)) {
+                ChangelogSource changelog = TaskReports.openChangelog(config)) {
             Cutover cutover = new Cutover(new TaskReports(session, changelog, applicationId), input, positions, output);
             if (groupId != null) {
                 cutover.checkGroup(groupId);

@@ -8,13 +8,11 @@ import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.MerchantTotal;
 import dev.attest.payments.RestoredTotal;
 import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.TaskSnapshot;
-import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectories;
@@ -98,8 +96,7 @@ public final class ExportCommand implements Callable<Integer> {
         AttestConfig config = connection.createReachableConfig();
         String applicationId = config.getApplicationId();
         ApplicationProgram program = new ApplicationProgram(new JobOptions().createApplication(), applicationId);
-        try (ChangelogSource source = new ChangelogSource(
-                        KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new);
+        try (ChangelogSource source = TaskReports.openChangelog(config);
                 Admin admin = connection.connectAdmin();
                 ExportDirectory directory = new ExportDirectory(outputDirectory)) {
             exportTasks(source, new ExportSource(source, admin, applicationId), program, directory);
@@ -202,6 +199,7 @@ public final class ExportCommand implements Callable<Integer> {
                         program.getTopics().applicationId(),
                         partitionCount,
                         evidence.getWindowSeconds(),
+                        evidence.describeOutput(),
                         ids.getRowCount(),
                         ids.computeChecksum(),
                         totals.getRowCount(),

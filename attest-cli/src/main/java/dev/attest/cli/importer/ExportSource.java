@@ -26,7 +26,7 @@ import org.apache.kafka.common.Uuid;
 final class ExportSource {
     private static final String REMEDY = ". Follow docs/runbook.md, then export again";
 
-    private final ControlView control;
+    private final ApplicationMetadata metadata;
     private final String importTopic;
     private final Map<String, UUID> pinnedIds = new TreeMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> publishedOffsets;
@@ -35,7 +35,8 @@ final class ExportSource {
     ExportSource(ChangelogSource changelog, Admin admin, String applicationId) {
         Topics topics = Topics.createInternal(applicationId);
         importTopic = Payments.IMPORTS.resolveName(applicationId);
-        control = TaskReports.readControlTopic(changelog, applicationId);
+        metadata = ApplicationMetadata.readControlTopic(changelog, applicationId);
+        ControlView control = metadata.control();
         if (control.getIdentities().isEmpty()) {
             throw new IllegalStateException(
                     "Topic " + topics.getControl().topic() + " has no identity record" + REMEDY);
@@ -56,12 +57,16 @@ final class ExportSource {
     }
 
     long getWindowSeconds() {
-        return TaskReports.getWindowSeconds(control);
+        return metadata.getWindowSeconds();
+    }
+
+    String describeOutput() {
+        return metadata.describeOutput();
     }
 
     /** Throws unless {@code progress} is that of the task's last commit, and states which payments its rows reflect. */
     void checkTask(int partition, InputProgress progress) {
-        var halt = control.getTask(partition).halt();
+        var halt = metadata.control().getTask(partition).halt();
         if (halt != null) {
             throw new IllegalStateException("Task " + partition + " is halted: " + halt.reason() + REMEDY);
         }

@@ -144,7 +144,7 @@ final class GroupFence {
     }
 
     /** A static member stays in the group after its consumer has closed, until its session expires. */
-    private void joinGroup() {
+    void joinGroup() {
         try (var consumer = createConsumer(Map.of(
                 "group.instance.id",
                 FenceAssignor.NAME,

@@ -71,6 +71,7 @@ public final class GroupStart {
     }
 
     private void runLoop(boolean startsTasks, ProducerFence producers, OldGroupMonitor monitor) {
+        boolean wasFenced = false;
         long renewalNs = System.nanoTime();
         boolean isPending = startsTasks;
         if (isPending) {
@@ -81,11 +82,16 @@ public final class GroupStart {
                 Duration delay = RETRY_INTERVAL;
                 try {
                     isPending = isPending && !pollStart(producers);
-                    if (!isPending && fence.fetchState() == GroupFence.State.FENCED) {
-                        if (System.nanoTime() - renewalNs >= 0) {
-                            renewalNs = System.nanoTime() + fence.renewFence().toNanos();
-                        }
+                    if (!isPending) {
                         monitor.checkOffsets();
+                        GroupFence.State state = fence.fetchState();
+                        wasFenced |= state == GroupFence.State.FENCED || startsTasks;
+                        if (state == GroupFence.State.FENCED && System.nanoTime() - renewalNs >= 0) {
+                            renewalNs = System.nanoTime() + fence.renewFence().toNanos();
+                        } else if (state == GroupFence.State.EMPTY && !wasFenced && monitor.hasTakenOver()) {
+                            // The fence has expired while no worker ran.
+                            fence.joinGroup();
+                        }
                     }
                     delay = isPending ? POLL_INTERVAL : MONITOR_INTERVAL;
                 } catch (RuntimeException | ExecutionException e) {

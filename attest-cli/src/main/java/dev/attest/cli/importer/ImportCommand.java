@@ -7,10 +7,9 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
-import dev.attest.log.kafka.KafkaLog;
+import dev.attest.execution.HandoverState;
 import dev.attest.recovery.ChangelogSource;
-import dev.attest.runtime.BlockingScheduling;
-import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -139,10 +138,7 @@ public final class ImportCommand implements Callable<Integer> {
                     new ResumePoint(progressDirectory, file, topic.description().topicId() + "/" + partitioner));
         }
         try (ImportSession session = topic.openSession(connection, timeout, output);
-                ChangelogSource changelog = new ChangelogSource(
-                        KafkaLog.connect(config, topic.applicationId()),
-                        topic.applicationId(),
-                        BlockingScheduling::new)) {
+                ChangelogSource changelog = TaskReports.openChangelog(config)) {
             TaskReports tasks = new TaskReports(session, changelog, topic.applicationId());
             if (backup != null && backup.partitionCount() != partitionCount && mismatch != null) {
                 throw new ConfigurationException(mismatch);
@@ -156,6 +152,7 @@ public final class ImportCommand implements Callable<Integer> {
                 isResumed |= resumePoint.readRowCount() > 0;
             }
             long[] startOffsets = session.runImport(computeImportId(), () -> {
+                requireNoReplay(tasks);
                 if (restore != null) {
                     restore.sendPreamble();
                 }
@@ -178,6 +175,18 @@ public final class ImportCommand implements Callable<Integer> {
         return Main.SUCCESS;
     }
 
+    /** A newer snapshot includes payments that the tasks have replayed. No replay starts once the import is open. */
+    private void requireNoReplay(TaskReports tasks) throws IOException, InterruptedException {
+        for (InputProgress progress : tasks.readProgress()) {
+            HandoverState handover = HandoverState.fromProgress(progress, inputTopic);
+            if (!handover.isFinal() && !handover.equals(HandoverState.HELD)) {
+                throw new ConfigurationException(
+                        "A cut-over has begun to replay payments. Finish it with 'attest cutover'"
+                                + " and its first positions, or import these files into a new application");
+            }
+        }
+    }
+
     private void confirmImport(TaskReports tasks, long[] startOffsets, @Nullable Restore restore)
             throws IOException, InterruptedException {
         if (!tasks.requireAppliedRows(startOffsets)) {
@@ -186,7 +195,7 @@ public final class ImportCommand implements Callable<Integer> {
         if (restore != null) {
             restore.sendReceipts(output);
         }
-        if (tasks.readControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+        if (tasks.readMetadata().hasLevel3()) {
             tasks.session().sendProperties(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
             tasks.session().waitForAllTasks();
         }

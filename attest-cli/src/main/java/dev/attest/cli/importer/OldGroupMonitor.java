@@ -6,10 +6,9 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.Topics;
-import dev.attest.log.kafka.KafkaLog;
 import dev.attest.recovery.ChangelogSource;
-import dev.attest.runtime.BlockingScheduling;
-import dev.attest.store.CommittedRecord;
+import dev.attest.runtime.Stall;
+import dev.attest.store.InputProgress;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.HashMap;
@@ -17,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Halts this worker's tasks whose input the old system has committed beyond the handover, in spite of the fence. */
+/** Halts this worker's tasks whose input the old system has committed beyond the handover. */
 final class OldGroupMonitor {
     private final AttestConfig config;
     private final InputOffsets input;
@@ -26,6 +25,8 @@ final class OldGroupMonitor {
 
     /** By partition, the group's offset that was last compared with the task's handover. */
     private final Map<Integer, Long> comparedOffsets = new HashMap<>();
+
+    private boolean hasTakenOver;
 
     OldGroupMonitor(AttestConfig config, InputOffsets input, String groupId, RunningWorker worker) {
         this.config = config;
@@ -44,31 +45,35 @@ final class OldGroupMonitor {
                         + " good, discard those results, remove --start-from-group from the workers, and run 'attest recover resume'";
     }
 
+    /** Returns whether {@link #checkOffsets} has found a task that took over from the group. */
+    boolean hasTakenOver() {
+        return hasTakenOver;
+    }
+
     void checkOffsets() {
         long[] offsets = input.toArray(
                 input.fetchCommitted(groupId), new long[input.listPartitions().size()]);
         List<Integer> changed = worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == PhaseName.RUNNING)
+                .filter(copy -> copy.stall() == null || copy.stall().cause() != Stall.Cause.HANDOVER)
                 .map(CopyReport::partition)
                 .filter(partition -> offsets[partition] > comparedOffsets.getOrDefault(partition, 0L))
                 .toList();
         if (changed.isEmpty()) {
             return;
         }
-        String applicationId = config.getApplicationId();
-        try (ChangelogSource changelog =
-                new ChangelogSource(KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new)) {
+        try (ChangelogSource changelog = TaskReports.openChangelog(config)) {
             changed.forEach(partition -> checkTask(changelog, partition, offsets[partition]));
         }
     }
 
     private void checkTask(ChangelogSource changelog, int partition, long groupOffset) {
-        CommittedRecord last = changelog.findLastCommit(partition);
-        if (last == null) {
+        InputProgress progress = TaskReports.readLastProgress(changelog, partition);
+        if (progress.equals(InputProgress.INITIAL)) {
             return;
         }
-        HandoverState handover = HandoverState.fromProgress(
-                last.record().getHeader().progress(), input.description().name());
+        HandoverState handover =
+                HandoverState.fromProgress(progress, input.description().name());
         String overlap = describeOverlap(groupId, partition, groupOffset, handover);
         if (overlap != null) {
             new ControlWriter(
@@ -78,6 +83,7 @@ final class OldGroupMonitor {
                     .join();
         }
         if (handover.isFinal()) {
+            hasTakenOver |= handover.startOffset() >= 0;
             comparedOffsets.put(partition, groupOffset);
         }
     }

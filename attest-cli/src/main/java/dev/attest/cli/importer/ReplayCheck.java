@@ -2,8 +2,10 @@ package dev.attest.cli.importer;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.status.StatusSource;
+import dev.attest.config.ConfigurationException;
 import dev.attest.config.KafkaScope;
 import dev.attest.runtime.Stall;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +83,16 @@ final class ReplayCheck implements AutoCloseable {
             }
         }
         return unread.isEmpty() ? 0 : lag;
+    }
+
+    /** Throws if a replayed total differs from the results that the exported application has written to {@code outputTopic}. */
+    void compareResults(TaskReports tasks, List<SnapshotPosition> positions, String outputTopic, PrintWriter output) {
+        output.println("Comparing the replayed totals with the results in topic " + outputTopic);
+        try {
+            new ResultComparison(consumer, tasks, input.description().name()).compareTasks(positions, outputTopic);
+        } catch (AuthorizationException e) {
+            throw new ConfigurationException("The comparison needs the ACL Read on topic " + outputTopic, e);
+        }
     }
 
     @Override

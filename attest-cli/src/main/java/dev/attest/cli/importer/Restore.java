@@ -2,10 +2,8 @@ package dev.attest.cli.importer;
 
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
-import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
 import dev.attest.payments.ImportBatch;
-import dev.attest.store.FeatureLevel;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -25,7 +23,7 @@ final class Restore {
         this.backup = backup;
         session = tasks.session();
         state = new RestoreState(tasks.readProperties());
-        checkApplication(backup, tasks.readControl());
+        checkApplication(backup, tasks.readMetadata());
         backup.positions().forEach(state::addTask);
         if (backup.positions().isEmpty()) {
             // This entry still tells a backup of export version 1 from a later one.
@@ -73,12 +71,13 @@ final class Restore {
         }
     }
 
-    private static void checkApplication(Backup backup, ControlView control) {
-        if (!control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+    private static void checkApplication(Backup backup, ApplicationMetadata metadata) {
+        if (!metadata.hasLevel3()) {
             throw new ConfigurationException("The application has feature level "
-                    + control.getFeatureLevel().getNumber() + ", and a restore needs 3; see 'attest upgrade'");
+                    + metadata.control().getFeatureLevel().getNumber()
+                    + ", and a restore needs 3; see 'attest upgrade'");
         }
-        long windowSeconds = TaskReports.getWindowSeconds(control);
+        long windowSeconds = metadata.getWindowSeconds();
         for (SnapshotPosition position : backup.positions()) {
             TaskContent content = position.content();
             if (content != null && content.windowSeconds() > windowSeconds) {

@@ -54,7 +54,8 @@ final class RestoreState {
     }
 
     void addTask(SnapshotPosition position) {
-        TaskContent content = Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, 0, "", 0, ""));
+        TaskContent content =
+                Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, "", 0, "", 0, ""));
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),
                 position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","

@@ -8,11 +8,14 @@ import java.util.stream.Stream;
 /**
  * The columns of {@code positions.csv} that describe one task's files. A checksum is the SHA-256 of the compressed
  * file, or empty if the task has no such row.
+ *
+ * @param output see {@link ApplicationMetadata#describeOutput}
  */
 record TaskContent(
         String applicationId,
         int partitionCount,
         long windowSeconds,
+        String output,
         long idCount,
         String idsChecksum,
         long totalCount,
@@ -21,6 +24,7 @@ record TaskContent(
             "application_id",
             "partition_count",
             "window_seconds",
+            "output",
             "id_count",
             "ids_sha256",
             "total_count",
@@ -32,6 +36,7 @@ record TaskContent(
                 values.next(),
                 Integer.parseInt(values.next()),
                 Long.parseLong(values.next()),
+                values.next(),
                 Long.parseLong(values.next()),
                 values.next(),
                 Long.parseLong(values.next()),
@@ -40,6 +45,6 @@ record TaskContent(
 
     Stream<Object> streamValues() {
         return Stream.of(
-                applicationId, partitionCount, windowSeconds, idCount, idsChecksum, totalCount, totalsChecksum);
+                applicationId, partitionCount, windowSeconds, output, idCount, idsChecksum, totalCount, totalsChecksum);
     }
 }

@@ -1,14 +1,12 @@
 package dev.attest.cli.importer;
 
-import dev.attest.cli.state.ControlSnapshot;
-import dev.attest.control.ControlView;
-import dev.attest.log.Topics;
+import dev.attest.config.AttestConfig;
+import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.ImportLedger;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StoreDefinition;
 import dev.attest.store.engine.KeyValueReplay;
 import java.io.IOException;
 import java.util.List;
@@ -27,26 +25,18 @@ import org.jspecify.annotations.Nullable;
 record TaskReports(ImportSession session, ChangelogSource changelog, String applicationId) {
     private static final int READER_COUNT = 32;
 
-    static ControlView readControlTopic(ChangelogSource changelog, String applicationId) {
-        Topics topics = Topics.createInternal(applicationId);
-        String name = topics.getControl().topic();
-        if (changelog.getLog().describeTopics(List.of(name)).join().topics().isEmpty()) {
-            throw new IllegalStateException("Topic " + name + " does not exist. Follow docs/runbook.md");
-        }
-        return new ControlSnapshot(changelog.getLog(), topics).getView();
+    static ChangelogSource openChangelog(AttestConfig config) {
+        String applicationId = config.getApplicationId();
+        return new ChangelogSource(KafkaLog.connect(config, applicationId), applicationId, BlockingScheduling::new);
     }
 
-    /** Returns the longest window that the workers have registered. */
-    static long getWindowSeconds(ControlView control) {
-        return control.getIdentities().stream()
-                .flatMap(identity -> identity.stores().values().stream())
-                .mapToLong(StoreDefinition::windowSeconds)
-                .max()
-                .orElse(0);
+    static InputProgress readLastProgress(ChangelogSource changelog, int partition) {
+        CommittedRecord last = changelog.findLastCommit(partition);
+        return last == null ? InputProgress.INITIAL : last.record().getHeader().progress();
     }
 
-    ControlView readControl() {
-        return readControlTopic(changelog, applicationId);
+    ApplicationMetadata readMetadata() {
+        return ApplicationMetadata.readControlTopic(changelog, applicationId);
     }
 
     /** Returns each task's progress at a commit that covers the session's records. Call it after the tasks have applied them. */
@@ -54,10 +44,7 @@ record TaskReports(ImportSession session, ChangelogSource changelog, String appl
         return readTasks(partition -> {
             AtomicReference<InputProgress> progress = new AtomicReference<>(InputProgress.INITIAL);
             new BlockingScheduling().waitUntil("the last commit of task " + partition, () -> {
-                CommittedRecord last = changelog.findLastCommit(partition);
-                InputProgress current = last == null
-                        ? InputProgress.INITIAL
-                        : last.record().getHeader().progress();
+                InputProgress current = readLastProgress(changelog, partition);
                 progress.set(current);
                 return session.isAppliedBy(partition, current);
             });

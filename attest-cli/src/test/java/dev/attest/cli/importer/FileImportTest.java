@@ -184,6 +184,7 @@ class FileImportTest {
                 "'00123",
                 "\\N",
                 "NULL",
+                "\"q\"",
                 "#N/A",
                 "A\\\\2027",
                 "a\\tb"

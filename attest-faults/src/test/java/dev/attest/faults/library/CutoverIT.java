@@ -1,6 +1,7 @@
 package dev.attest.faults.library;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.bench.BenchCommand;
@@ -61,7 +62,7 @@ class CutoverIT {
                 ChildProcess streams = startStreams(job, "old")) {
             job.sendEvents(20_000);
             job.startLoad(settings -> settings.setRate(2_000).setTransactions(200, 0.1));
-            job.checkResults();
+            assertThatCode(job::checkResults).as(streams::readLog).doesNotThrowAnyException();
             ChildProcess worker = job.startWorker("--await-cutover", "--start-from-group=old");
             job.waitForVerdicts();
             ExportedState snapshot = new ExportedState(directory.resolve("snapshot"));

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -52,7 +53,9 @@ final class MigratingApplication implements AutoCloseable {
 
     void startWorker(String... options) {
         List<String> command = createCommand("payments", options);
-        command.add("--output=" + job.getOutputTopic());
+        if (command.stream().noneMatch(option -> option.startsWith("--output="))) {
+            command.add("--output=" + job.getOutputTopic());
+        }
         command.add("--state-directory=" + job.getStateDirectory(0));
         worker = cluster.startProcess(
                 job.getApplicationId() + "-" + startCount++, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1"));
@@ -79,6 +82,15 @@ final class MigratingApplication implements AutoCloseable {
 
     CommandResult runCommand(String name, String... arguments) {
         return CommandResult.runCommand("", createCommand(name, arguments));
+    }
+
+    void runRecover(String... arguments) {
+        Stream<String> connection = Stream.of(
+                "--application-id=" + job.getApplicationId(), "--bootstrap-server=" + cluster.getBootstrapServers());
+        CommandResult.runAttest(Stream.of(Stream.of("recover"), Stream.of(arguments), connection)
+                        .flatMap(part -> part)
+                        .toArray(String[]::new))
+                .requireExitCode(0);
     }
 
     CommandResult importFiles(List<Path> files, String... options) {

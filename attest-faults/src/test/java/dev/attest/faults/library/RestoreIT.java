@@ -1,7 +1,10 @@
 package dev.attest.faults.library;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.attest.api.Partitioner;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -10,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
@@ -144,6 +149,73 @@ class RestoreIT {
 
             application.sendPayment(null, "m", "b", 1);
             assertThat(application.readResults(2).get(1)).contains("\"total_minor\":1002,\"payment_count\":7,");
+        }
+    }
+
+    @Test
+    void skippedBatchFailsTheImport() throws IOException {
+        try (var application = new MigratingApplication(cluster, directory, "skipped", "skipped", 2)) {
+            application.startWorker("--partitioner=murmur2");
+            int wrongPartition = 1 - Partitioner.MURMUR2.selectPartition("m".getBytes(UTF_8), 2);
+            Path rows = Files.writeString(
+                    directory.resolve("misrouted.csv"),
+                    "merchant_id,payment_id,timestamp_ms,partition\nm,a,1700000000000," + wrongPartition);
+            var result = CompletableFuture.supplyAsync(() -> application.importFiles(List.of(rows)));
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> application.readWorkerLog().contains("HALT"));
+
+            application.runRecover("skip", "--partition=" + wrongPartition, "--topic=skipped-import", "--offset=1");
+
+            assertThat(result.join().requireExitCode(1)).contains("an operator removed the batch");
+        }
+    }
+
+    @Test
+    void replayThatDiffersFromTheCommittedResultsIsRefused() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "decided", "decided", 1);
+                var target = new MigratingApplication(cluster, directory, "diverged", "decided", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover", "--output=decided-output");
+            ExportedState backup = exportAfterPayment(source, 1);
+            source.importTotals("m,EUR,1000,1").requireExitCode(0);
+            source.sendPayment(null, "m", "later", 1);
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> ClusterAdmin.getResult(cluster.getAdmin()
+                                            .listConsumerGroupOffsets("decided")
+                                            .partitionsToOffsetAndMetadata())
+                                    .get(new TopicPartition("decided-input", 0))
+                                    .offset()
+                            == 2);
+            source.stopWorker();
+
+            assertThat(target.cutOver(backup, "--start-from-group=decided").requireExitCode(1))
+                    .contains("totalMinor=101,", "totalMinor=1101,");
+
+            target.cutOver(backup).requireExitCode(0);
+            target.sendPayment(null, "m", "next", 1);
+            assertThat(source.readResults(3).get(2)).contains("\"total_minor\":102,");
+        }
+    }
+
+    @Test
+    void grownOutputIsRefusedUntilTheOperatorConfirmsIt() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "narrow", "narrow", 1);
+                var target = new MigratingApplication(cluster, directory, "wide", "narrow", 1)) {
+            source.startWorker();
+            source.getJob().waitForVerdicts();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .createPartitions(Map.of("narrow-output", NewPartitions.increaseTo(2)))
+                    .all());
+            ExportedState backup = exportAfterPayment(source, 1);
+            target.startWorker("--await-cutover", "--output=narrow-output");
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("out of order");
+
+            Path positions = backup.getPositionsFile();
+            Files.writeString(positions, Files.readString(positions).replaceAll("(?m)^((?:[^,]*,){3}[^,]*),.*$", "$1"));
+            target.cutOver(backup).requireExitCode(0);
         }
     }
 

@@ -9,7 +9,9 @@ import dev.attest.api.Partitioner;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.payments.ImportBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,12 +78,7 @@ class TakeoverIT {
                             assertThat(application.readWorkerLog()).contains("HALT", "after the handover at offset 1"));
 
             application.stopWorker();
-            CommandResult.runAttest(
-                            "recover",
-                            "resume",
-                            "--application-id=monitored",
-                            "--bootstrap-server=" + cluster.getBootstrapServers())
-                    .requireExitCode(0);
+            application.runRecover("resume");
             application.startWorker();
             application.sendPayment(null, "m", "c", 1);
             assertThat(application.readResults(2).get(1)).contains("\"total_minor\":2,");
@@ -94,6 +91,8 @@ class TakeoverIT {
             List<String> command =
                     prepareCutover(application, "merchant_id,currency,total_minor,payment_count\nm,EUR,100,1");
             assertThat(readFirstAdvice(application, command, Map.of())).contains("Stop the old system now");
+            assertThat(application.importTotals("m,EUR,200,2").requireExitCode(2))
+                    .contains("has begun to replay");
 
             CommandResult.runCommand("", command).requireExitCode(0);
 
@@ -119,6 +118,41 @@ class TakeoverIT {
                             Map.of(new TopicPartition("halted-input", wrongPartition), new OffsetAndMetadata(1))))
                     .contains("Keep the old system running: task " + wrongPartition)
                     .doesNotContain("Stop the old system now");
+        }
+    }
+
+    @Test
+    void fenceStaysForAPendingHandoverAndReturnsWithTheWorkers() {
+        try (var first = new MigratingApplication(cluster, directory, "fencing", "fencing", 1);
+                var held = new MigratingApplication(cluster, directory, "pending", "fencing", 1);
+                var old = first.beginTransaction("expiring")) {
+            String[] release = {"--release-group", "--start-from-group=expiring"};
+            first.sendPayment(null, "m", "a", 1);
+            commitOffset(old, "expiring", first, 1);
+            first.sendPayment(null, "m", "b", 1);
+            first.startWorker("--start-from-group=expiring");
+            held.startWorker("--await-cutover");
+            assertThat(first.readResults(1)).hasSize(1);
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> held.readWorkerLog().contains("HANDOVER"));
+            first.stopWorker();
+            held.stopWorker();
+            ImportBatch handover = new ImportBatch();
+            handover.addHandover(1, 1, true, 0);
+            held.sendRecords(
+                    List.of(new ProducerRecord<>("pending-import", new String(handover.toByteArray(), UTF_8))));
+
+            assertThat(held.runCommand("cutover", release).requireExitCode(2)).contains("can still take over");
+
+            first.runCommand("cutover", release).requireExitCode(0);
+            first.startWorker("--await-cutover", "--start-from-group=expiring");
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> !ClusterAdmin.getResult(cluster.getAdmin()
+                                    .describeConsumerGroups(List.of("expiring"))
+                                    .describedGroups()
+                                    .get("expiring"))
+                            .members()
+                            .isEmpty());
         }
     }
 

@@ -1,0 +1,58 @@
+package dev.attest.cli.importer;
+
+import dev.attest.cli.state.ControlSnapshot;
+import dev.attest.control.Agreement;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.log.Topics;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.StoreDefinition;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What the control topic states about a payments application. */
+record ApplicationMetadata(ControlView control) {
+    static ApplicationMetadata readControlTopic(ChangelogSource changelog, String applicationId) {
+        Topics topics = Topics.createInternal(applicationId);
+        String name = topics.getControl().topic();
+        if (changelog.getLog().describeTopics(List.of(name)).join().topics().isEmpty()) {
+            throw new IllegalStateException("Topic " + name + " does not exist. Follow docs/runbook.md");
+        }
+        return new ApplicationMetadata(new ControlSnapshot(changelog.getLog(), topics).getView());
+    }
+
+    boolean hasLevel3() {
+        return control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
+    }
+
+    /** Returns the longest window that the workers have registered. */
+    long getWindowSeconds() {
+        return control.getIdentities().stream()
+                .flatMap(identity -> identity.stores().values().stream())
+                .mapToLong(StoreDefinition::windowSeconds)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns nothing for workers of 0.1.0, which agree on no definition. */
+    Optional<String> findOutputTopic() {
+        return Optional.ofNullable(control.getAgreement())
+                .map(Agreement::getDefinition)
+                .flatMap(definition -> definition.topics().keySet().stream()
+                        .filter(topic -> !definition.isInput(topic))
+                        .findFirst());
+    }
+
+    /** Returns {@code <output topic ID>/<the partition count that the tasks use>}, or an empty string. */
+    String describeOutput() {
+        return findOutputTopic().stream()
+                .flatMap(name -> control.getIdentities().stream()
+                        .flatMap(identity -> Stream.ofNullable(identity.topics().get(name))))
+                .min(Comparator.comparingInt(ControlRecord.PinnedTopic::partitionCount))
+                .map(topic -> topic.id() + "/" + topic.partitionCount())
+                .orElse("");
+    }
+}

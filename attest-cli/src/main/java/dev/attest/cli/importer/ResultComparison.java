@@ -1,0 +1,136 @@
+package dev.attest.cli.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.attest.api.CommittedState;
+import dev.attest.cli.JobOptions;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.log.OffsetRange;
+import dev.attest.payments.MerchantTotal;
+import dev.attest.payments.Total;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.engine.KeyValueReplay;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Compares replayed totals with the exported application's results. They differ if it decided on more than its input: a
+ * later import, a skipped record, another window, or the brokers' clock.
+ */
+final class ResultComparison {
+    /** The end of a result that has a total. */
+    private static final Pattern RESULT = Pattern.compile("\"currency\":\"([A-Z]{3})\",\"total_minor\":(-?\\d+),"
+            + "\"payment_count\":(\\d+),\"partition\":(\\d+),\"offset\":(\\d+)}$");
+
+    private record TotalKey(int partition, String merchant, String currency) {}
+
+    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final ChangelogSource changelog;
+    private final ApplicationProgram program;
+    private final String inputTopic;
+
+    ResultComparison(KafkaConsumer<byte[], byte[]> consumer, TaskReports tasks, String inputTopic) {
+        this.consumer = consumer;
+        this.inputTopic = inputTopic;
+        changelog = tasks.changelog();
+        program = new ApplicationProgram(new JobOptions().createApplication(), tasks.applicationId());
+    }
+
+    /** With as many output partitions as tasks, the heap holds the totals of one task at a time. */
+    void compareTasks(List<SnapshotPosition> positions, String outputTopic) {
+        List<TopicPartition> outputs = IntStream.range(
+                        0, consumer.partitionsFor(outputTopic).size())
+                .mapToObj(index -> new TopicPartition(outputTopic, index))
+                .toList();
+        if (outputs.size() == positions.size()) {
+            positions.forEach(position -> compareTotals(List.of(position), List.of(outputs.get(position.partition()))));
+        } else {
+            compareTotals(positions, outputs);
+        }
+    }
+
+    private void compareTotals(List<SnapshotPosition> positions, List<TopicPartition> outputs) {
+        Map<TotalKey, Total> actual = new HashMap<>();
+        Map<Integer, OffsetRange> replayedRanges = new HashMap<>();
+        for (SnapshotPosition position : positions) {
+            int partition = position.partition();
+            CommittedRecord last = Objects.requireNonNull(changelog.findConfirmedCommit(partition));
+            KeyValueReplay replay = new KeyValueReplay();
+            changelog.readCommits(
+                    partition, KeyValueReplay.findStartOffset(last.record()), last.offset() + 1, replay::apply);
+            CommittedState state = program.openCommittedState(replay, replay.getLastCommit());
+            replayedRanges.put(
+                    partition,
+                    new OffsetRange(
+                            position.nextOffset(), state.getInputOffsets().getOrDefault(inputTopic, 0L)));
+            MerchantTotal.scanTotals(state)
+                    .forEach(row -> actual.put(new TotalKey(partition, row.merchant(), row.currency()), row.total()));
+        }
+        // The payment that set a task's stream time precedes its position.
+        long startTimeMs = positions.stream()
+                .mapToLong(SnapshotPosition::streamTimeMs)
+                .min()
+                .orElse(0);
+        Map<TotalKey, Total> expected = new HashMap<>();
+        outputs.forEach(
+                output -> readRecords(output, startTimeMs, record -> addResult(record, replayedRanges, expected)));
+        expected.forEach((key, total) -> {
+            Total replayed = actual.getOrDefault(key, new Total(0, 0));
+            if (!replayed.equals(total)) {
+                throw new IllegalStateException("The replay gives merchant " + key.merchant() + " the " + key.currency()
+                        + " "
+                        + replayed + ", but its last result has " + total + ". Restore into a new application with the"
+                        + " window and the imports that the old one had after the backup. If it skipped a payment, or to"
+                        + " accept the difference, repeat this command without --start-from-group");
+            }
+        });
+    }
+
+    private static void addResult(
+            ConsumerRecord<byte[], byte[]> record,
+            Map<Integer, OffsetRange> replayedRanges,
+            Map<TotalKey, Total> totals) {
+        Matcher result =
+                RESULT.matcher(record.key() == null || record.value() == null ? "" : new String(record.value(), UTF_8));
+        if (result.find()) {
+            int partition = Integer.parseInt(result.group(4));
+            long offset = Long.parseLong(result.group(5));
+            OffsetRange range = replayedRanges.get(partition);
+            if (range != null && offset >= range.start() && offset < range.end()) {
+                totals.put(
+                        new TotalKey(partition, new String(record.key(), UTF_8), result.group(1)),
+                        new Total(Long.parseLong(result.group(2)), Long.parseLong(result.group(3))));
+            }
+        }
+    }
+
+    private void readRecords(
+            TopicPartition partition, long startTimeMs, Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        consumer.assign(List.of(partition));
+        var start = consumer.offsetsForTimes(Map.of(partition, startTimeMs)).get(partition);
+        if (start == null) {
+            return;
+        }
+        long endOffset = consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
+        consumer.seek(partition, start.offset());
+        while (consumer.position(partition) < endOffset) {
+            long position = consumer.position(partition);
+            new BlockingScheduling().waitUntil("the next record of " + partition, () -> {
+                consumer.poll(Duration.ofSeconds(1)).forEach(action);
+                return consumer.position(partition) > position;
+            });
+        }
+    }
+}
