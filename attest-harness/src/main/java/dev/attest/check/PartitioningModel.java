@@ -20,7 +20,8 @@ public final class PartitioningModel {
         this.partitioner = partitioner;
         this.partition = partition;
         this.partitionCount = partitionCount;
-        candidates = listCandidates(partitioner);
+        // A peer that does not know the partition count passes 1.
+        candidates = partitionCount == 1 ? List.of() : listCandidates(partitioner);
     }
 
     /** Returns the hashes that the value {@code partitioner} of {@code --partitioner} admits before the first merchant. */
