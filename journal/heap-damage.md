@@ -17,4 +17,4 @@
 
 A key-value version has a 4-byte checksum that each lookup, seal and flush verifies. A set's new entries are hashed again after they are encoded. Before each seal, the digests in memory are compared with the last commit's.
 
-Not covered: flips in filters, indexes and cached blocks, in an encoded record before Kafka's checksum is computed, and in a committed set entry before its flush, which that flush finds. Those need ECC memory.
+Not covered: flips in the heap's indexes and cached blocks ([filters are checked](flipped-filter-bit.md)), in an encoded record before Kafka's checksum is computed, and in a committed set entry before its flush, which that flush finds. Those need ECC memory.

@@ -42,4 +42,4 @@ since the logged tally covers its runs.
 | Every such copy waits for the pass | Built first, and withdrawn. After one window every copy counts expired entries, so each start of an intact disk read as much as a rebuild, and a standby followed nothing meanwhile |
 | Remember a passed comparison in the manifest | Still costs one rebuild per copy, and a forged manifest would set the flag |
 | Stop once the expired entries explain the difference | Proves nothing about imported entries, whose stamps are not in commit order |
-| **Wait only if the pass is short** | Chosen: at most 256 KiB and 500 commits. No crash or disk fault produces such a manifest, since it needs a valid checksum and a matching tally. A large forged copy runs until the migration finds it |
+| Wait only if the pass is short | Chosen for 0.2.0, and [since replaced](omitted-version-1-runs.md): at most 256 KiB and 500 commits. No crash or disk fault produces such a manifest, since it needs a valid checksum and a matching tally. A large forged copy runs until the migration finds it |

@@ -95,7 +95,7 @@ public final class MigrationReader implements AutoCloseable {
             if (commit == null) {
                 return false;
             }
-            if (current.chain().accept(commit) && current.migration().addCommit(commit.record())) {
+            if (current.chain().accept(commit) && current.migration().addCommit(commit.record(), commit.offset())) {
                 return true;
             }
         }

@@ -62,11 +62,11 @@ public interface TaskStore extends AutoCloseable {
 
     /**
      * Returns whether a complete store must pass {@link #startAudit} before it may run its task: its manifest says that
-     * entries have expired, no commit has the digests that would confirm it, and its changelog is short.
+     * entries have expired, and no commit has the digests that would confirm it.
      */
     boolean needsAudit();
 
-    /** Returns the comparison with the changelog, or null if all sets have digests. It scans the runs. */
+    /** Returns the comparison with the changelog, or null while runs are scanned. A commit in between repeats the scan. */
     @Nullable
     DigestMigration startAudit();
 

@@ -18,21 +18,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ForgedManifestIT {
     /** The count and the digest of no entries. */
     private static final String NOTHING_RETIRED = "\0".repeat(1 + Long.BYTES);
 
-    @Test
-    void copyOfVersion1ThatCallsLiveIdsExpiredProcessesNoRecord(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 30_000})
+    void copyOfVersion1ThatCallsLiveIdsExpiredProcessesNoRecord(int eventCount, @TempDir Path directory)
+            throws IOException {
         try (LocalCluster cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
                 PaymentsJob job =
                         new PaymentsJob(cluster, directory, "forged", 1, Duration.ofDays(7), Workload.DEFAULT)) {
             job.setProperty("max.feature.level", 1);
             ChildProcess worker = job.startWorker();
-            job.sendEvents(2_000);
+            job.sendEvents(eventCount);
             job.checkResults();
             worker.stop();
 

@@ -7,14 +7,16 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.FileChunk;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskIdentity;
-import dev.attest.store.TaskReport;
 import dev.attest.store.TransferProgress;
+import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.table.JobContext;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,13 +129,15 @@ final class CheckpointInstaller implements CheckpointReceiver {
     @Override
     public void verifyAndPublish(CommitRecord logged) {
         startJob(JobQueue.Priority.TRANSFER_VERIFICATION, context -> {
-            TaskReport.Content content = TaskInspector.verifyFiles(
-                    shared.fileSystem(),
-                    manifest,
-                    file -> openObservedFile(file, context),
-                    TaskInspector::verifyEntries);
-            TaskInspector.verifyAgainstLog(content, logged);
-            directory.publishManifest(manifestBytes);
+            AtomicReference<Manifest> proven = new AtomicReference<>();
+            Consumer<TaskState> contentCheck = state -> {
+                TaskInspector.verifyEntries(state);
+                TaskInspector.verifyAgainstLog(state.describeContent(manifest.identity()), logged);
+                proven.set(TransferredRebuildStart.createProvenManifest(manifest, state, (EncodedCommitRecord) logged));
+            };
+            TaskInspector.verifyFiles(
+                    shared.fileSystem(), manifest, file -> openObservedFile(file, context), contentCheck);
+            directory.publishManifest(Objects.requireNonNull(proven.get()).encode());
         });
     }
 

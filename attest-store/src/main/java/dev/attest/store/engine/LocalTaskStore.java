@@ -30,10 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskStore} of a {@link LockedStateDirectory}. */
 final class LocalTaskStore implements TaskStore {
-    // An audit reads as much changelog as a rebuild, which an intact disk must not cost (journal/state-digests.md).
-    private static final int MAX_AUDIT_COMMIT_COUNT = 500;
-    private static final int MAX_AUDIT_BYTES = 256 << 10;
-
     private final SharedResources shared;
     private final TaskIdentity identity;
     private final TaskDirectory directory;
@@ -171,18 +167,15 @@ final class LocalTaskStore implements TaskStore {
 
     @Override
     public boolean needsAudit() {
-        CommitPoint last = state.getLastCommit();
-        return last != null
-                && state.isComplete()
-                && TaskMigration.needsAudit(state)
-                && last.header().sequence() - last.header().rebuildStart().sequence() < MAX_AUDIT_COMMIT_COUNT
-                && getDiskBytes() + state.getMemtableBytes() <= MAX_AUDIT_BYTES;
+        return state.isComplete() && TaskMigration.needsAudit(state);
     }
 
     @Override
     public @Nullable DigestMigration startAudit() {
         requireComplete();
-        return TaskMigration.startMigration(state, WindowedSetTable::startAudit);
+        DigestMigration audit = TaskMigration.startMigration(state, WindowedSetTable::pollExpiryAudit);
+        maintenance.setVerificationAwaited(audit == null);
+        return audit;
     }
 
     @Override

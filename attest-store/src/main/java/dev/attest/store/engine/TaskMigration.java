@@ -5,6 +5,7 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
+import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.WindowedSetTable;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The migrations of a task's windowed sets, by store name, as of the commit {@code end}. */
+/** The unfinished migrations of a task's windowed sets, by store name, as of the commit {@code end}. */
 record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> sets) implements DigestMigration {
     static boolean needsAudit(TaskState state) {
         for (TaskState.Store store : state.getStores()) {
@@ -46,11 +47,16 @@ record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> s
 
     @Override
     public long getStartOffset() {
-        return end.rebuildStart().offset();
+        return Math.max(
+                end.rebuildStart().offset(),
+                sets.values().stream()
+                        .mapToLong(WindowedSetTable.Migration::getStartOffset)
+                        .min()
+                        .orElse(0));
     }
 
     @Override
-    public boolean addCommit(CommitRecord record) {
+    public boolean addCommit(CommitRecord record, long offset) {
         CommitHeader header = record.getHeader();
         EncodedCommitRecord encoded = (EncodedCommitRecord) record;
         long startSequence = end.rebuildStart().sequence();
@@ -59,14 +65,18 @@ record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> s
                 && header.sequence() - encoded.getSnapshotIndex() > startSequence;
         for (TableSection section : encoded.getSections()) {
             WindowedSetTable.Migration set = sets.get(section.definition().name());
-            if (set != null && header.sequence() >= startSequence && !isRepeated) {
-                set.addSection(section.openReader(), header.getVersion());
+            if (set != null
+                    && header.sequence() >= startSequence
+                    && !isRepeated
+                    && set.addSection(section.openReader(), TableCommit.fromHeader(header, offset))) {
+                set.finishMigration();
+                sets.remove(section.definition().name());
             }
         }
-        if (header.sequence() < end.sequence()) {
+        if (header.sequence() < end.sequence() && !sets.isEmpty()) {
             return false;
         }
-        sets.values().forEach(WindowedSetTable.Migration::verifyCopy);
+        sets.values().forEach(WindowedSetTable.Migration::finishMigration);
         return true;
     }
 }

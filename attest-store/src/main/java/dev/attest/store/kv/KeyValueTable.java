@@ -115,6 +115,27 @@ public final class KeyValueTable implements Table {
         }
     }
 
+    /** Throws unless {@code section}, which {@code commit} has for this store, proves the sweep state. */
+    public void verifySweep(ByteReader section, TableCommit commit) {
+        if (section.getRemaining() == 0) {
+            verifySweepBound(commit.asRebuildStart());
+        } else if (!state.hasSameEncoding(readState(section, commit))) {
+            throw describeUnprovenSweep();
+        }
+    }
+
+    /** Throws unless no sweep is running, and the last one began at or before {@code loggedStart}. */
+    public void verifySweepBound(RebuildStart loggedStart) {
+        if (!state.isIdleSince(loggedStart)) {
+            throw describeUnprovenSweep();
+        }
+    }
+
+    private CorruptionException describeUnprovenSweep() {
+        return new CorruptionException(
+                "the checkpoint's commit does not prove the sweep state of store '" + context.name() + "'");
+    }
+
     public KeyValueBuffer getBuffer() {
         return getLayers();
     }

@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.memory.MemoryRegion;
 import dev.attest.store.table.MemoryAccount;
@@ -62,7 +63,7 @@ final class PageCache {
             if (filters == null) {
                 filters = createParts();
             }
-            filterBytes += filters.addPart(pageIndex, page.filter().getWords());
+            filterBytes += filters.addPart(pageIndex, page.filter().encodeWords());
         }
     }
 
@@ -135,11 +136,13 @@ final class PageCache {
         final MemoryRegion region;
         final long[] positions;
         final int[] lengths;
+        final int[] checksums;
 
         Parts(MemoryRegion region, int pageCount) {
             this.region = region;
             positions = new long[pageCount];
             lengths = new int[pageCount];
+            checksums = new int[pageCount];
         }
 
         boolean hasPart(int pageIndex) {
@@ -150,7 +153,14 @@ final class PageCache {
             positions[pageIndex] = region.getLength();
             region.appendBytes(ByteBuffer.wrap(bytes), 0, bytes.length);
             lengths[pageIndex] = bytes.length;
+            checksums[pageIndex] = Hashing.xxh3_64().hashBytesToInt(bytes);
             return bytes.length;
+        }
+
+        /** Returns null if the part was released or is damaged. */
+        byte @Nullable [] copyPart(int pageIndex) {
+            byte[] bytes = region.copyBytes(positions[pageIndex], lengths[pageIndex]);
+            return region.isValid() && Hashing.xxh3_64().hashBytesToInt(bytes) == checksums[pageIndex] ? bytes : null;
         }
     }
 
@@ -178,8 +188,8 @@ final class PageCache {
         @Override
         public RangeIndex chunks() {
             if (chunks == null) {
-                byte[] image = indexes.region.copyBytes(indexes.positions[pageIndex], indexes.lengths[pageIndex]);
-                chunks = indexes.region.isValid()
+                byte[] image = indexes.copyPart(pageIndex);
+                chunks = image != null
                         ? new RangeIndex(image)
                         : run.readPage(pageIndex, Bytes.EMPTY).chunks();
             }

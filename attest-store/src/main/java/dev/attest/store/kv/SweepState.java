@@ -6,6 +6,7 @@ import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.TableContext;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,21 @@ final class SweepState {
 
     RebuildStart getRebuildStart() {
         return rebuildStart;
+    }
+
+    boolean hasSameEncoding(SweepState other) {
+        return Arrays.equals(encodeState(), other.encodeState());
+    }
+
+    private byte[] encodeState() {
+        ByteWriter output = new ByteWriter(64);
+        writeTo(output, 0);
+        return output.toByteArray();
+    }
+
+    /** Returns whether no sweep has begun after {@code start}. */
+    boolean isIdleSince(RebuildStart start) {
+        return active == null && rebuildStart.sequence() <= start.sequence() && rebuildStart.offset() <= start.offset();
     }
 
     /** Adds the entry of a version if {@code sign} is 1, and removes it if -1. A tombstone is no entry. */

@@ -5,6 +5,7 @@ import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.memory.Parity;
 
 /** A Bloom filter that sets 5 bits of one 64-bit word per key: about 0.5% false positives at 16 bits per key. */
 final class WordFilter {
@@ -33,15 +34,20 @@ final class WordFilter {
         return (Bytes.getLong(words, 8 * computeWordIndex(keyHash, words.length / 8)) & mask) == mask;
     }
 
-    /** Tests a copy of {@link #getWords} at {@code position} of {@code region}. A released region excludes no key. */
+    /** Tests the result of {@link #encodeWords} at {@code position} of {@code region}. A released region excludes no key. */
     static boolean mayContain(MemoryRegion region, long position, int byteCount, long keyHash) {
         long mask = computeMask(keyHash);
-        return (region.getLong(Math.toIntExact(position / 8 + computeWordIndex(keyHash, byteCount / 8))) & mask) == mask
-                || !region.isValid();
+        long word = region.getLong(Math.toIntExact(position / 8 + computeWordIndex(keyHash, byteCount / 8)));
+        return (Parity.decodeFilterWord(word) & mask) == mask || !region.isValid();
     }
 
-    byte[] getWords() {
-        return words;
+    /** Returns the words, each with its {@link Parity}. */
+    byte[] encodeWords() {
+        byte[] encoded = new byte[words.length];
+        for (int offset = 0; offset < words.length; offset += Long.BYTES) {
+            Bytes.putLong(encoded, offset, Parity.encodeFilterWord(Bytes.getLong(words, offset)));
+        }
+        return encoded;
     }
 
     private static int computeWordIndex(long keyHash, int wordCount) {

@@ -4,6 +4,7 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.memory.Parity;
 import dev.attest.store.table.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -13,10 +14,10 @@ import java.nio.ByteOrder;
  * holds 63 lines.
  *
  * <p>Memory can hold just the first {@link #getWordCount} words of each line: every word that is left out saves an eighth
- * of the memory and multiplies the false positive rate, 0.09% with all words, by about 2.4. With a fractional count, that
+ * of the memory and multiplies the false positive rate, 0.11% with all words, by about 2.4. With a fractional count, that
  * share of the lines has one more word.
  *
- * <p>The words are outside the heap. An answer counts only if {@link #isValid} returns true afterwards.
+ * <p>The words are outside the heap, each with its {@link Parity}. An answer counts only if {@link #isValid} returns true afterwards.
  */
 final class BloomFilter {
     static final int WORDS_PER_LINE = 8;
@@ -139,7 +140,7 @@ final class BloomFilter {
         long result = 1;
         int lineLength = getLineLength(getLine(hash, lineCount));
         for (int word = 0; word < lineLength; word++, selector >>>= SELECTOR_BITS_PER_WORD) {
-            result &= words.getLong(offset + word) >>> selector;
+            result &= Parity.decodeFilterWord(words.getLong(offset + word)) >>> selector;
         }
         return result != 0;
     }
@@ -166,6 +167,9 @@ final class BloomFilter {
         for (int firstLine = 0; firstLine < lineCount; firstLine += LINES_PER_BLOCK) {
             int byteCount = (getBlockEnd(firstLine) - firstLine) * LINE_BYTES;
             words.readBytes((long) firstLine * LINE_BYTES, block, byteCount);
+            for (int offset = 0; offset < byteCount; offset += Long.BYTES) {
+                Bytes.putLong(block, offset, Parity.decodeFilterWord(Bytes.getLong(block, offset)));
+            }
             output.write(block, 0, byteCount);
             output.padToBlock();
         }
@@ -174,16 +178,14 @@ final class BloomFilter {
 
     /** Appends the file block at {@code offset} of {@code source}. */
     void appendBlock(ByteBuffer source, int offset, int firstLine) {
-        if (minWordCount == WORDS_PER_LINE) {
-            words.appendBytes(source, offset, (getBlockEnd(firstLine) - firstLine) * LINE_BYTES);
-            return;
-        }
         byte[] lines = LINES.get();
         source.get(offset, lines);
         int byteCount = 0;
         for (int line = firstLine; line < getBlockEnd(firstLine); line++) {
-            System.arraycopy(lines, (line - firstLine) * LINE_BYTES, lines, byteCount, 8 * getLineLength(line));
-            byteCount += 8 * getLineLength(line);
+            for (int word = 0; word < getLineLength(line); word++, byteCount += Long.BYTES) {
+                long bits = Bytes.getLong(lines, (line - firstLine) * LINE_BYTES + Long.BYTES * word);
+                Bytes.putLong(lines, byteCount, Parity.encodeFilterWord(bits));
+            }
         }
         words.appendBytes(ByteBuffer.wrap(lines), 0, byteCount);
     }

@@ -84,6 +84,15 @@ final class BucketDigests {
         return new DigestSummary(count, digest);
     }
 
+    /** Returns the count and digest of all entries, without weights. */
+    DigestSummary sumBuckets() {
+        DigestSummary sum = DigestSummary.ZERO;
+        for (int position = 0; position < length; position += STRIDE) {
+            sum = sum.plus(new DigestSummary(values[position + 1], values[position + 2]));
+        }
+        return sum;
+    }
+
     private int findFirstPosition(BucketLayout current) {
         return findPosition(current.floor() >> layout.widthBits());
     }

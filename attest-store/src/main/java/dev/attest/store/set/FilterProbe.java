@@ -1,6 +1,7 @@
 package dev.attest.store.set;
 
 import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.memory.Parity;
 import java.util.Arrays;
 
 /**
@@ -64,7 +65,7 @@ final class FilterProbe {
         int count = 0;
         for (int index = 0; index < size; index++) {
             survivors[count] = index;
-            count += (int) (firstWords[index] >>> selectors[index]) & 1;
+            count += (int) (Parity.decodeFilterWord(firstWords[index]) >>> selectors[index]) & 1;
         }
         for (int word = 1; word < filter.getMinWordCount() && count > 0; word++) {
             count = testWord(words, word, count);
@@ -83,7 +84,8 @@ final class FilterProbe {
         for (int position = 0; position < survivorCount; position++) {
             int index = survivors[position];
             survivors[count] = index;
-            count += (int) (words.getLong(offsets[index] + word) >>> (selectors[index] >>> shift)) & 1;
+            long bits = Parity.decodeFilterWord(words.getLong(offsets[index] + word));
+            count += (int) (bits >>> (selectors[index] >>> shift)) & 1;
         }
         return count;
     }

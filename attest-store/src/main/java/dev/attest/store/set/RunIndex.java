@@ -1,9 +1,12 @@
 package dev.attest.store.set;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
+import dev.attest.store.io.Bytes;
 import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.memory.Parity;
 import dev.attest.store.table.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -14,15 +17,18 @@ final class RunIndex {
     /** A dictionary stays on disk unless it has at most one byte for this many entries. */
     private static final int MIN_ENTRIES_PER_DICTIONARY_BYTE = 8;
 
+    private static final int CHECKSUM_SPAN_BYTES = 256;
+
     private static final ThreadLocal<byte[]> BLOCKS =
             ThreadLocal.withInitial(() -> new byte[2 * BlockFile.BLOCK_BYTES]);
 
     private final BlockFile file;
     private final RunLayout layout;
-    /** The first prefix of each data block, and then the dictionary offset of each group of keys. */
+    /** The first prefix of each data block, and then the dictionary offset of each group of keys, each with its {@link Parity}. */
     private final MemoryRegion index;
 
     private final @Nullable MemoryRegion dictionary;
+    private final int[] dictionaryChecksums;
 
     RunIndex(BlockFile file, RunLayout layout, MemoryAccount memory) {
         this.file = file;
@@ -30,7 +36,14 @@ final class RunIndex {
         int dictionaryBytes = getResidentDictionaryBytes(layout);
         ByteReader input = file.read(
                 layout.getIndexStart() - dictionaryBytes, Math.toIntExact(getMemoryBytes(layout)), BLOCKS.get());
+        dictionaryChecksums = computeChecksums(input.getArray(), input.getPosition(), dictionaryBytes);
         dictionary = dictionaryBytes > 0 ? copyToRegion(input, dictionaryBytes, memory) : null;
+        byte[] array = input.getArray();
+        for (int offset = input.getPosition();
+                offset < input.getPosition() + input.getRemaining();
+                offset += Integer.BYTES) {
+            Bytes.putInt(array, offset, Parity.encodeInt(Bytes.getInt(array, offset)));
+        }
         index = copyToRegion(input, input.getRemaining(), memory);
     }
 
@@ -56,8 +69,11 @@ final class RunIndex {
     }
 
     private int getEntry(int entryIndex) {
-        int value = index.getInt(entryIndex);
+        int value = Parity.decodeInt(index.getInt(entryIndex));
         index.requireValid();
+        if (value < 0) {
+            throw describeDamage("index");
+        }
         return value;
     }
 
@@ -102,13 +118,43 @@ final class RunIndex {
         if (dictionary == null) {
             input = file.read(layout.getDictionaryStart() + start, end - start, BLOCKS.get());
         } else {
-            input = new ByteReader(dictionary.copyBytes(start, end - start));
-            dictionary.requireValid();
+            input = readDictionary(dictionary, start, end);
         }
         for (int skipCount = keyCode % RunLayout.KEYS_PER_GROUP; skipCount > 0; skipCount--) {
             input.skip(input.readVarInt());
         }
         return input.readSizedBytes();
+    }
+
+    private ByteReader readDictionary(MemoryRegion region, int start, int end) {
+        int firstSpan = start / CHECKSUM_SPAN_BYTES;
+        int position = firstSpan * CHECKSUM_SPAN_BYTES;
+        byte[] bytes = region.copyBytes(
+                position, Math.min(layout.dictionaryBytes(), countSpans(end) * CHECKSUM_SPAN_BYTES) - position);
+        region.requireValid();
+        int[] actual = computeChecksums(bytes, 0, bytes.length);
+        if (!Arrays.equals(actual, 0, actual.length, dictionaryChecksums, firstSpan, countSpans(end))) {
+            throw describeDamage("dictionary");
+        }
+        return new ByteReader(bytes, start - position, end - position);
+    }
+
+    private static int[] computeChecksums(byte[] array, int start, int byteCount) {
+        int[] checksums = new int[countSpans(byteCount)];
+        for (int span = 0, offset = 0; offset < byteCount; span++, offset += CHECKSUM_SPAN_BYTES) {
+            checksums[span] = Hashing.xxh3_64()
+                    .hashBytesToInt(array, start + offset, Math.min(CHECKSUM_SPAN_BYTES, byteCount - offset));
+        }
+        return checksums;
+    }
+
+    private static int countSpans(int byteCount) {
+        return (byteCount + CHECKSUM_SPAN_BYTES - 1) / CHECKSUM_SPAN_BYTES;
+    }
+
+    private CorruptionException describeDamage(String part) {
+        return new CorruptionException(
+                "the " + part + " of " + file.getReference().getFileName() + " is damaged in memory");
     }
 
     private static int getResidentDictionaryBytes(RunLayout layout) {

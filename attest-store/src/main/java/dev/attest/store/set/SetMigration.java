@@ -1,8 +1,7 @@
 package dev.attest.store.set;
 
-import dev.attest.store.FormatVersion;
 import dev.attest.store.io.ByteReader;
-import dev.attest.store.table.SharedKeys;
+import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.WindowedSetTable;
 import java.util.function.Consumer;
 
@@ -20,14 +19,13 @@ final class SetMigration implements WindowedSetTable.Migration {
     }
 
     @Override
-    public void addSection(ByteReader section, FormatVersion version) {
-        EntryLog entries = new EntryLog(hasher);
-        SectionCodec.readEntries(section, SetState.readFrom(section, 0, version), entries, logged, new SharedKeys());
-        entries.releaseArray();
+    public boolean addSection(ByteReader section, TableCommit commit) {
+        SectionScan.scanSection(section, commit, hasher, logged);
+        return false;
     }
 
     @Override
-    public void verifyCopy() {
+    public void finishMigration() {
         comparison.accept(logged.combineBuckets(logged.getLayout()));
     }
 }

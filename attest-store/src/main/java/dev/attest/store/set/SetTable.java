@@ -49,7 +49,8 @@ final class SetTable implements WindowedSetTable {
     /** The last result of {@link #combineRunBuckets}, which every commit needs. */
     private @Nullable RunBuckets runBuckets;
 
-    private boolean hasUnconfirmedExpiry;
+    /** Null unless the manifest at open counted entries as expired. */
+    private @Nullable ExpiryAudit expiryAudit;
 
     private long sealedDigest;
 
@@ -79,7 +80,7 @@ final class SetTable implements WindowedSetTable {
         state = flushedState;
         liveCommits = flushedLiveCommits.copy();
         hasState = !state.equals(SetState.EMPTY);
-        hasUnconfirmedExpiry = !runs.getRetired().equals(DigestSummary.ZERO);
+        expiryAudit = runs.getRetired().equals(DigestSummary.ZERO) ? null : new ExpiryAudit(subject, hasher);
         startDigests(state.buckets());
     }
 
@@ -189,7 +190,15 @@ final class SetTable implements WindowedSetTable {
     @Override
     public @Nullable Migration startMigration() {
         BucketLayout buckets = state.buckets();
-        if (buckets == null || state.hasDigests() || isMigrated || !hasScannedRuns) {
+        if (buckets != null && state.hasDigests()) {
+            Migration search = liveCommits.startSearch(buckets.floor(), hasher);
+            return search != null
+                            && combineBuckets(buckets).count()
+                                    < state.inserted().count()
+                    ? search
+                    : null;
+        }
+        if (buckets == null || isMigrated || !hasScannedRuns) {
             return null;
         }
         return createComparison(combineBuckets(buckets), () -> isMigrated = true);
@@ -213,12 +222,29 @@ final class SetTable implements WindowedSetTable {
         DigestSummary held = runs.getRuns().stream()
                 .map(run -> run.scanDigests(buckets, hasher, () -> {}).combineBuckets(buckets))
                 .reduce(unflushed.combineBuckets(buckets), DigestSummary::plus);
-        return createComparison(held, () -> hasUnconfirmedExpiry = false);
+        return createComparison(held, () -> {});
     }
 
     @Override
     public boolean needsAudit() {
-        return hasUnconfirmedExpiry && !state.hasDigests();
+        return expiryAudit != null && !expiryAudit.hasPassed() && !state.hasDigests();
+    }
+
+    @Override
+    public @Nullable Migration pollExpiryAudit() {
+        return expiryAudit != null && needsAudit()
+                ? expiryAudit.pollComparison(state, runs.getRuns(), listLogs())
+                : null;
+    }
+
+    @Override
+    public void discardRebuildMarks(RebuildStart loggedStart) {
+        long maxTimestamp = runs.getRuns().stream()
+                .mapToLong(run -> run.getLayout().maxTimestamp())
+                .max()
+                .orElse(SetState.NO_TIMESTAMP);
+        flushedLiveCommits = LiveCommits.createCoarse(loggedStart, maxTimestamp);
+        liveCommits = flushedLiveCommits.copy();
     }
 
     @Override
@@ -345,6 +371,9 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public @Nullable TableJob prepareMerge(boolean isComplete) {
+        if (expiryAudit != null && expiryAudit.isScanDue()) {
+            return expiryAudit.prepareScan(state, runs.getRuns(), listLogs());
+        }
         if (flushedState.buckets() != null && !hasScannedRuns) {
             Run run = findRunWithoutDigests();
             if (run != null) {

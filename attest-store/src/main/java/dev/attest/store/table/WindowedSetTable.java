@@ -1,6 +1,6 @@
 package dev.attest.store.table;
 
-import dev.attest.store.FormatVersion;
+import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.WindowedSetReader;
@@ -9,17 +9,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A table of kind {@link StoreDefinition.Kind#WINDOWED_SET}. */
 public interface WindowedSetTable extends Table {
-    /** Takes the first bucket digests of a set with entries of format version 1 from the changelog. */
+    /** Takes from the changelog what the table's manifest cannot prove. */
     interface Migration {
-        void addSection(ByteReader section, FormatVersion version);
+        /** Returns an offset before which no section is needed. */
+        default long getStartOffset() {
+            return 0;
+        }
 
-        /** Throws unless the table had the digests of the added sections. Its later commits then cover them. */
-        void verifyCopy();
+        /** Returns whether the later sections are not needed. */
+        boolean addSection(ByteReader section, TableCommit commit);
+
+        /** Gives the result to the table, or throws if the table contradicts the added sections. */
+        void finishMigration();
     }
 
     /**
-     * Returns a migration that needs all sections from the rebuild start up to the last applied commit, or null if none is
-     * needed or the runs are still being scanned.
+     * Returns a migration that reads from the rebuild start up to at most the last applied commit, or null if none is
+     * needed or the runs are still being scanned. It yields the first bucket digests of entries of format version 1, or the
+     * rebuild start after {@link #discardRebuildMarks}.
      */
     @Nullable
     Migration startMigration();
@@ -30,6 +37,13 @@ public interface WindowedSetTable extends Table {
 
     /** Returns whether only the manifest says that the entries which the runs lack have expired. */
     boolean needsAudit();
+
+    /** Returns the comparison that {@link #needsAudit} asks for, or null until a merge job has scanned the runs. */
+    @Nullable
+    Migration pollExpiryAudit();
+
+    /** Makes a table without memtables assume that every commit from {@code loggedStart} on can have any of its entries. */
+    void discardRebuildMarks(RebuildStart loggedStart);
 
     /** Returns the view through the uncommitted layers, after {@link #openBuffer}. */
     WindowedSetBuffer getBuffer();

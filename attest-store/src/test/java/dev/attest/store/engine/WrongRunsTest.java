@@ -3,39 +3,25 @@ package dev.attest.store.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
-import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
-import dev.attest.store.FileChunk;
 import dev.attest.store.FormatVersion;
-import dev.attest.store.InputProgress;
-import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
-import dev.attest.store.StoreOptions;
-import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
-import dev.attest.store.io.FileReference;
 import dev.attest.store.io.LocalFileSystem;
 import dev.attest.store.set.WindowedSetFactory;
 import dev.attest.store.table.TableSummary;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,22 +30,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Manifests that are consistent in themselves, and name a commit of the log, but not the runs of its state. */
-class WrongRunsTest {
-    private static final TaskIdentity IDENTITY = new TaskIdentity("cluster", new UUID(1, 1), 0);
+class WrongRunsTest extends ManifestTestBase {
     private static final List<StoreDefinition> DEFINITIONS = List.of(
             new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 604_800),
             new StoreDefinition("totals", StoreDefinition.Kind.KEY_VALUE, 0));
 
     private static final int RUN_COUNT = 3;
 
-    private final List<CommittedRecord> log = new ArrayList<>();
-
-    private final SplittableRandom random = new SplittableRandom(1);
     private int memberCount = 1;
-    private long nowSeconds = 1_800_000_000;
-
-    @TempDir
-    Path path;
 
     /** A manifest's entry of one store, divided into what precedes the runs and the description of each. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -195,24 +173,6 @@ class WrongRunsTest {
         assertThat(tryTransfer()).isFalse();
     }
 
-    /** Offers the manifest to an empty directory, and returns whether that has published it. */
-    private boolean tryTransfer() throws IOException {
-        try (StateDirectory target = openDirectory(path.resolve("target"))) {
-            try (CheckpointReceiver receiver =
-                    target.receiveCheckpoint(IDENTITY, readManifest().encode(), () -> {})) {
-                for (FileChunk chunk : receiver.listMissingChunks()) {
-                    Path file = path.resolve("0").resolve(FileReference.formatFileName(chunk.fileId()));
-                    receiver.writeChunks(List.of(ByteBuffer.wrap(Files.readAllBytes(file))));
-                }
-                receiver.verifyAndPublish(log.get(log.size() - 1).record());
-                return receiver.pollIdle();
-            } catch (CorruptionException e) {
-                assertThat(target.listPartitions()).isEmpty();
-                return false;
-            }
-        }
-    }
-
     private boolean runAudit() {
         List<DigestMigration> audits = new ArrayList<>();
         new TaskInspector(new LocalFileSystem(), path).verifyTaskContent(IDENTITY, audits::add);
@@ -288,26 +248,59 @@ class WrongRunsTest {
         }
     }
 
-    @Test
-    void largeCopyOfVersion1RunsWithoutReadingItsChangelog() {
-        memberCount = 30_000;
-        writeRunsAfterExpiry();
+    @ParameterizedTest
+    @CsvSource({"30000, 0", "1, 600"})
+    void largeCopyOfVersion1ThatLacksARunFailsItsAudit(int runEntryCount, int laterCommitCount) throws IOException {
+        memberCount = runEntryCount;
+        writeRuns(FormatVersion.V1);
+        replaceStore(0, readStore(0).selectRuns(List.of(0, 2), List.of(0, 2)));
         try (StateDirectory directory = openDirectory()) {
-            assertThat(directory.openTask(IDENTITY).needsAudit()).isFalse();
+            TaskStore store = directory.openTask(IDENTITY);
+            WriteBuffer buffer = store.openWriteBuffer(DEFINITIONS);
+            memberCount = 0;
+            IntStream.range(0, laterCommitCount).forEach(unused -> commitEntry(store, buffer));
+            assertThatThrownBy(() -> countAuditedCommits(store))
+                    .isInstanceOf(CorruptionException.class)
+                    .hasMessageContaining("compared with the changelog");
         }
     }
 
-    @Test
-    void smallCopyOfVersion1RunsWithoutReadingALongChangelog() {
-        writeRunsAfterExpiry();
+    @ParameterizedTest
+    @ValueSource(ints = {100, 30_000})
+    void auditOfAnIntactCopyEndsAtTheLastExpiredEntry(int commitEntryCount) {
+        memberCount = commitEntryCount;
+        writeRun(FormatVersion.V1);
         try (StateDirectory directory = openDirectory()) {
             TaskStore store = directory.openTask(IDENTITY);
-            assertThat(store.needsAudit()).isTrue();
             WriteBuffer buffer = store.openWriteBuffer(DEFINITIONS);
-            memberCount = 0;
-            IntStream.range(0, 500).forEach(unused -> commitEntry(store, buffer));
-            assertThat(store.needsAudit()).isFalse();
+            commitEntry(store, buffer);
+            nowSeconds += 100;
+            IntStream.range(0, 3).forEach(unused -> commitEntry(store, buffer));
+            writeCheckpoint(store);
+            // Expires the first run, and the first commit of the second run.
+            nowSeconds += 604_750;
+            commitEntry(store, buffer);
+            writeCheckpoint(store);
+            IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
         }
+        try (StateDirectory directory = openDirectory()) {
+            assertThat(countAuditedCommits(directory.openTask(IDENTITY))).isEqualTo(2);
+        }
+    }
+
+    /** Runs the audit that precedes the first write, if {@code store} needs one. */
+    private int countAuditedCommits(TaskStore store) {
+        int commitCount = 0;
+        for (int second = 0; second < 20 && store.needsAudit(); second++) {
+            DigestMigration audit = store.startAudit();
+            for (boolean hasEnded = audit == null; !hasEnded; commitCount++) {
+                hasEnded = audit.addCommit(
+                        log.get((int) audit.getStartOffset() + commitCount).record());
+            }
+            store.runMaintenance(1000L * second);
+        }
+        assertThat(store.needsAudit()).isFalse();
+        return commitCount;
     }
 
     /** Leaves a manifest of version 1 that counts expired entries. */
@@ -361,15 +354,7 @@ class WrongRunsTest {
                 .forEach(index -> buffer.getWindowedSet("seen")
                         .add(key, new byte[] {(byte) index, (byte) (index >> 8)}, nowSeconds));
         buffer.getKeyValueStore("totals").put(key, key);
-        log.add(new CommittedRecord(
-                buffer.seal(new UUID(2, 2), 0, new InputProgress(new TreeMap<>(), 1000 * nowSeconds)), log.size()));
-        store.apply(log.get(log.size() - 1));
-    }
-
-    private static void writeCheckpoint(TaskStore store) {
-        store.requestCheckpoint();
-        store.runMaintenance(0);
-        assertThat(store.getDurableCommit()).isEqualTo(store.getLastCommit());
+        commitBuffer(store, buffer);
     }
 
     private StoreEntry readStore(int storeIndex) throws IOException {
@@ -387,34 +372,6 @@ class WrongRunsTest {
         return new StoreEntry(table, state, runs);
     }
 
-    /** In {@code types}, {@code v} is a varint and {@code 8} has 8 bytes. */
-    private static byte[] readFields(ByteReader input, String types) {
-        int start = input.getPosition();
-        types.chars().forEach(type -> {
-            if (type == 'v') {
-                input.readVarLong();
-            } else {
-                input.readLong();
-            }
-        });
-        return Arrays.copyOfRange(input.getArray(), start, input.getPosition());
-    }
-
-    private void replaceStore(int storeIndex, Manifest.TableEntry table) throws IOException {
-        Manifest manifest = readManifest();
-        List<Manifest.TableEntry> tables = new ArrayList<>(manifest.tables());
-        tables.set(storeIndex, table);
-        writeManifest(new Manifest(IDENTITY, manifest.range(), tables));
-    }
-
-    private Manifest readManifest() throws IOException {
-        return Manifest.decode(Files.readAllBytes(path.resolve("0/MANIFEST")));
-    }
-
-    private void writeManifest(Manifest manifest) throws IOException {
-        Files.write(path.resolve("0/MANIFEST"), manifest.encode());
-    }
-
     private void assertEvidence(Evidence.Kind expected) {
         TaskInspector inspector = new TaskInspector(new LocalFileSystem(), path);
         assertThat(inspector.verifyTask(IDENTITY).evidence().kind()).isEqualTo(expected);
@@ -422,14 +379,5 @@ class WrongRunsTest {
         try (StateDirectory directory = openDirectory()) {
             assertThat(directory.openTask(IDENTITY).getEvidence().kind()).isEqualTo(expected);
         }
-    }
-
-    private StateDirectory openDirectory() {
-        return openDirectory(path);
-    }
-
-    private StateDirectory openDirectory(Path directory) {
-        return StateDirectories.open(
-                new LocalFileSystem(), directory, StoreOptions.forMemoryBudget(64 << 20), Runnable::run, random);
     }
 }
