@@ -1,6 +1,8 @@
 package dev.attest.protocol;
 
 import dev.attest.changelog.LogDamageException;
+import dev.attest.execution.HandoverState;
+import dev.attest.log.InputGaps;
 import dev.attest.log.LogDescription;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -9,6 +11,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Binds input positions to the IDs of their topics, so that an offset is never used in another topic of that name. */
 public final class InputTopicIds {
@@ -23,18 +26,31 @@ public final class InputTopicIds {
         return ids;
     }
 
-    /** Throws {@link LogDamageException} if a position of {@code progress} belongs to another topic ID. */
-    public static void checkIds(InputProgress progress, LogDescription description) {
-        progress.topicIds().forEach((input, id) -> {
+    /**
+     * Returns {@code progress} without the offsets of each input that was recreated while a rollback had removed it.
+     *
+     * @throws LogDamageException if another position belongs to a former topic ID
+     */
+    public static InputProgress checkIds(
+            InputProgress progress, LogDescription description, Predicate<String> isAddedAgain) {
+        InputProgress checked = progress;
+        for (var entry : progress.topicIds().entrySet()) {
+            String input = entry.getKey();
             LogDescription.Topic topic = description.topics().get(input);
             InputPosition position = progress.positions().get(input);
-            if (topic != null
-                    && position != null
-                    && position.offset() >= 0
-                    && !topic.id().equals(id)) {
-                throw new LogDamageException("input " + input + " was recreated: its ID is " + topic.id()
-                        + ", but the committed position belongs to ID " + id);
+            if (topic == null || topic.id().equals(entry.getValue())) {
+                continue;
             }
-        });
+            if (isAddedAgain.test(input)) {
+                SortedMap<String, InputPosition> positions = new TreeMap<>(checked.positions());
+                positions.remove(input);
+                checked = InputGaps.limitGaps(
+                        HandoverState.NONE.replaceAttribute(checked.withPositions(positions), input), input, 0);
+            } else if (position != null && position.offset() >= 0) {
+                throw new LogDamageException("input " + input + " was recreated: its ID is " + topic.id()
+                        + ", but the committed position belongs to ID " + entry.getValue());
+            }
+        }
+        return checked;
     }
 }

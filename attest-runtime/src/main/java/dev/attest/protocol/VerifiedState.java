@@ -27,7 +27,7 @@ public final class VerifiedState {
     /**
      * Verifies a copy that has applied every commit before {@code barrier}.
      *
-     * @throws LogDamageException if the log does not hold all that the state needs, or an input is another topic
+     * @throws LogDamageException if the log does not hold all that the state needs
      */
     VerifiedState(
             PassedBarrier barrier,
@@ -47,9 +47,7 @@ public final class VerifiedState {
             throw new LogDamageException(changelog.partition() + " lacks commit "
                     + last.header().rebuildStart().sequence() + ", where a rebuild starts");
         }
-        if (last != null) {
-            InputTopicIds.checkIds(last.header().progress(), description);
-        }
+
         this.logStart = logStart;
         this.description = description;
         evidence.checkResult();
@@ -75,7 +73,7 @@ public final class VerifiedState {
         return logStart;
     }
 
-    /** Returns the topics with whose IDs the input positions were compared. */
+    /** Returns the topics with whose IDs the owner compares the input positions. */
     public LogDescription getDescription() {
         return description;
     }

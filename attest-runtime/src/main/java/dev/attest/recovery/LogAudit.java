@@ -1,11 +1,13 @@
 package dev.attest.recovery;
 
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlView;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
 import dev.attest.protocol.InputTopicIds;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import java.util.Objects;
@@ -32,7 +34,7 @@ public final class LogAudit implements AutoCloseable {
         CommitPoint last = source.findLastCommitPoint(partition, 0);
         try {
             if (last != null) {
-                checkInputs(partition, last.header().progress());
+                checkInputs(partition, last.header());
             }
         } catch (PositionLostException | LogDamageException e) {
             // A running owner can have processed and then deleted those records.
@@ -42,8 +44,10 @@ public final class LogAudit implements AutoCloseable {
                 .describeLoss();
     }
 
-    private void checkInputs(int partition, InputProgress progress) {
-        InputTopicIds.checkIds(progress, description);
+    private void checkInputs(int partition, CommitHeader last) {
+        Agreement agreement = control.getAgreement();
+        InputProgress progress = InputTopicIds.checkIds(
+                last.progress(), description, topic -> agreement != null && agreement.isInputAddedAfter(topic, last));
         progress.positions().forEach((topic, position) -> {
             // An input that a rollback has removed keeps its position, but no identity record names it.
             if (position.offset() >= 0 && description.topics().containsKey(topic)) {

@@ -5,6 +5,7 @@ import dev.attest.changelog.ChainMonitor;
 import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
+import dev.attest.control.ControlAttributes;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
 import dev.attest.program.Execution;
@@ -53,6 +54,7 @@ final class ActiveTask implements Participant {
     private final ChainMonitor chainMonitor;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
+    private final ControlAttributes controlAttributes;
     private final TaskHost host;
     private final Agreement agreement;
     private final WorkerContext context;
@@ -87,6 +89,16 @@ final class ActiveTask implements Participant {
         claim = state.getClaim();
         this.state = state;
         store = state.getStore();
+        CommitPoint last = store.getLastCommit();
+        InputProgress progress = last == null
+                ? InputProgress.INITIAL
+                : InputTopicIds.checkIds(
+                        AgreedStores.rewindAddedTables(
+                                last.header(), context.program().getTopics(), agreement),
+                        state.getDescription(),
+                        topic -> agreement.isInputAddedAfter(topic, last.header()));
+        controlAttributes = new ControlAttributes(agreement);
+
         buffer = AgreedStores.mapNames(state.takeBuffer(), agreement);
 
         Changelog source = new Changelog(changelog, context.log(), host.getChangelogReader(), host);
@@ -94,11 +106,6 @@ final class ActiveTask implements Participant {
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
-        CommitPoint last = store.getLastCommit();
-        InputProgress progress = last == null
-                ? InputProgress.INITIAL
-                : AgreedStores.rewindAddedTables(
-                        last.header(), context.program().getTopics(), agreement);
         hasUnsealedRewind = last != null && !progress.equals(last.header().progress());
         Program program = context.program()
                 .retainDeadLetterTopic(agreement.getDefinition().topics().keySet());
@@ -330,7 +337,10 @@ final class ActiveTask implements Participant {
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
-                        failures.saveSignatures(staged.progress()).withTopicIds(inputIds));
+                        controlAttributes.saveAttributes(
+                                failures.saveSignatures(staged.progress()).withTopicIds(inputIds),
+                                context.ownership().control().getFeatureLevel(),
+                                claim.getClaimOffset()));
             }
             List<ProducerRecord<byte[], byte[]>> parts =
                     state.getEvidenceWriter().encodeRecord(record, maxPartBytes);

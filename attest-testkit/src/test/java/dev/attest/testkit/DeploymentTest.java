@@ -16,8 +16,10 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Scheduler;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -143,21 +145,6 @@ class DeploymentTest {
     }
 
     @Test
-    void positionOfARolledBackInputIsNotUsedInARecreatedOne() {
-        deployment.deploy(FORWARDING, 0);
-        deployment.sendToAll("added", "a", START_MS);
-        deployment.deploy(defineAddition("input"), 0);
-        deployment.deploy(FORWARDING, 0);
-        processValue("b");
-        deployment.cluster.createTopic("added", TASK_COUNT, 1 << 20);
-        deployment.sendToAll("added", "before the position", START_MS);
-        deployment.sendToAll("added", "at the position", START_MS);
-        deployment.deploy(defineAddition("input"), 0);
-        assertResults("a", "b");
-        assertThatThrownBy(deployment.getWorker(0)::throwNextHalt).hasMessageContaining("added was recreated");
-    }
-
-    @Test
     void loneCanaryDoesNotReplaceSeveralAbsentWorkers() {
         deployment.deploy(FORWARDING, 0, 1);
         deployment.deploy(WITH_STORE, 2);
@@ -267,6 +254,88 @@ class DeploymentTest {
         deployment.deploy(withTable, 0);
         processValue("b");
         assertResults("a", "row");
+    }
+
+    @Test
+    void inputThatWasRolledBackAndRecreatedIsReadFromItsStart() {
+        Application withInput = addAndRollBackInput();
+        deployment.cluster.createTopic("added", TASK_COUNT, 1 << 20);
+        deployment.sendToAll("added", "b", START_MS);
+        deployment.deploy(withInput, 0);
+        assertResults("a", "b");
+    }
+
+    @Test
+    void recoveryNeedsNoTopicThatWasRolledBackAndDeleted() {
+        addAndRollBackInput();
+        processValue("b");
+        deployment.cluster.deleteTopic("added");
+        var unusedAppend = deployment.operator.append(new ControlRecord.Halt(0, "an input position is out of range"));
+        deployment.settle();
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
+            MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT);
+            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
+        }
+        loseControlTopicAndRepin(FORWARDING);
+        processValue("c");
+        assertResults("a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repinRestoresTheGenerationOfAStore(boolean isLostWhileRemoved) {
+        deployment.deploy(FORWARDING, 0);
+        deployment.deploy(WITH_STORE, 0);
+        processValue("a");
+        deployment.deploy(FORWARDING, 0);
+        processValue("b");
+        if (isLostWhileRemoved) {
+            loseControlTopicAndRepin(WITH_STORE);
+        } else {
+            deployment.deploy(WITH_STORE, 0);
+        }
+        processValue("c");
+        loseControlTopicAndRepin(WITH_STORE);
+        processValue("d");
+        assertResults("a after null", "b", "c after null", "d after c");
+    }
+
+    @Test
+    void tableThatWasRolledBackIsReadAgainAfterARepin() {
+        Application withTable = addAndRollBackTable();
+        processValue("a");
+        loseControlTopicAndRepin(withTable);
+        processValue("b");
+        assertResults("a", "row");
+    }
+
+    private void loseControlTopicAndRepin(Application next) {
+        deployment.killWorker(0);
+        deployment.cluster.createTopic(Deployment.INTERNAL_TOPICS.getControl().topic(), 1, 1 << 20);
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
+            Repin.replaceIdentity(log);
+        }
+        deployment.deploy(next, 0);
+    }
+
+    @Test
+    void repinRestoresTheLatestLevelWithoutAHold() {
+        deployment.deploy(FORWARDING, 0);
+        processValue("a");
+        loseControlTopicAndRepin(FORWARDING);
+        assertThat(deployment.readControl().getFeatureLevel()).isEqualTo(FeatureLevel.LATEST);
+        assertThat(deployment.readControl().isLevelHeld()).isFalse();
+    }
+
+    /** Returns the application that has the input, from which it has forwarded "a". */
+    private Application addAndRollBackInput() {
+        Application withInput =
+                defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)).build();
+        deployment.deploy(FORWARDING, 0);
+        deployment.sendToAll("added", "a", START_MS);
+        deployment.deploy(withInput, 0);
+        deployment.deploy(FORWARDING, 0);
+        return withInput;
     }
 
     /** Returns the application that has the table. */
