@@ -102,6 +102,10 @@ final class OperatorSession implements AutoCloseable {
                 + (tear.losses().isEmpty()
                         ? "."
                         : ", but Kafka has deleted " + String.join(", and ", tear.losses()) + "."));
+        if (!acceptsLoss) {
+            throw new IllegalStateException("the action was planned before the repair of a torn transaction of task "
+                    + partition + "; run the command again");
+        }
         return passBarrier();
     }
 

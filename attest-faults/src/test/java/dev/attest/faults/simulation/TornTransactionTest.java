@@ -1,9 +1,11 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.CompleteTransaction;
@@ -16,6 +18,7 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -85,6 +88,21 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
+    /** The task cannot tell this transaction from one that has aborted everywhere. */
+    @Test
+    @KnownBug("results before and after the deletion")
+    void tearWhoseMarkerIsDeletedBeforeTheNextAcquisitionRepeatsNoResult() {
+        startWorkers(1, 0, taskCount, 10_000);
+        stopWorkerAtConflict(false, this::isChangelog);
+        List<Long> results = new ArrayList<>(listResults(0));
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        restartWorker();
+
+        results.addAll(listResults(0));
+        assertThat(results).as("results before and after the deletion").doesNotHaveDuplicates();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void operatorRepairsTheTransactionBeforeItsOwnCommit(boolean isChangelogAborted) {
@@ -95,7 +113,11 @@ class TornTransactionTest extends LoadedFleetTestBase {
                 .append(new ControlRecord.Halt(0, "another finding"));
         assertThat(scheduler.runUntil(halt::isDone, 1_000)).isTrue();
 
-        runAction(log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, ResultPolicy.EXACT));
+        Consumer<DamagedLog> reseed =
+                log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, ResultPolicy.EXACT);
+        assertThatThrownBy(() -> runAction(reseed))
+                .hasMessageContainingAll("torn transaction", "run the command again");
+        runAction(reseed);
         runAction(TornTransactionTest::resumeTask);
         restartWorker();
 
