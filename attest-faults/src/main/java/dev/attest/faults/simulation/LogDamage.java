@@ -2,8 +2,10 @@ package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.payments.PaymentResults;
 import dev.attest.store.CommitChain;
@@ -13,6 +15,7 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +26,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * The ways in which the log can lose or change confirmed data. Each is applied after every worker has a checkpoint of
- * every task's last commit, since a loss of which no disk knows cannot be detected.
+ * every task's last commit.
  */
 enum LogDamage {
     LOST_CHANGELOG_TAIL,
@@ -43,7 +46,11 @@ enum LogDamage {
     /** Another cluster has the control records and the committed input, at lower offsets, and an empty changelog. */
     MIRRORED_CLUSTER,
     /** As {@link #TRIMMED_CHANGELOG}, while the owner runs. It needs no operator unless further faults interrupt the repair. */
-    CHANGELOG_TRIMMED_UNDER_OWNER;
+    CHANGELOG_TRIMMED_UNDER_OWNER,
+    /** Each task keeps only one copy, so the first worker to start can lack any of them. */
+    RECREATED_CHANGELOG_AND_CONTROL_TOPIC,
+    /** Every copy of the task is lost too. If an output shows the loss, the consumer group can lack its offsets. */
+    LOST_TAIL_WITHOUT_CHECKPOINT;
 
     static final String FOREIGN_TEXT = "text from another producer";
 
@@ -53,6 +60,28 @@ enum LogDamage {
             case LOST_CHANGELOG_TAIL, RECREATED_CHANGELOG, RECREATED_CONTROL_TOPIC, ADDED_INPUT_PARTITION -> true;
             default -> false;
         };
+    }
+
+    /** Returns whether the simulation continues with the runbook. Its model cannot follow a replay without results. */
+    boolean isFollowedByRunbook() {
+        return this != ADDED_INPUT_PARTITION && this != LOST_TAIL_WITHOUT_CHECKPOINT;
+    }
+
+    /** Deletes the copies of the damaged {@code partitions} that are lost together with the log's data. No worker runs. */
+    void deleteCopies(Environment environment, Fleet fleet, List<Integer> partitions) {
+        if (this != RECREATED_CHANGELOG_AND_CONTROL_TOPIC && this != LOST_TAIL_WITHOUT_CHECKPOINT) {
+            return;
+        }
+        for (int partition : partitions) {
+            List<Machine> machines = new ArrayList<>(fleet.machines());
+            if (this == RECREATED_CHANGELOG_AND_CONTROL_TOPIC) {
+                machines.remove(environment.scheduler().drawElement(fleet.listEnabled()));
+            }
+            for (Machine machine : machines) {
+                machine.getDisk().device().remove(StateDisk.DIRECTORY.resolve(Integer.toString(partition)));
+                machine.getDisk().durableSequences().remove(partition);
+            }
+        }
     }
 
     /** Damages the log and returns the tasks that must halt. */
@@ -97,6 +126,18 @@ enum LogDamage {
                 recreateInput(environment, history, inputTopic);
             }
             case MIRRORED_CLUSTER -> mirrorCluster(environment, history);
+            case RECREATED_CHANGELOG_AND_CONTROL_TOPIC -> {
+                recreateChangelog(environment);
+                environment.cluster().createTopic(topics.getControl().topic(), 1, 1 << 20);
+                if (scheduler.drawChance(0.5)) {
+                    // Earlier releases publish offsets without metadata.
+                    environment
+                            .cluster()
+                            .getGroupOffsets()
+                            .replaceAll((name, published) -> new PublishedOffset(published.offset(), ""));
+                }
+            }
+            case LOST_TAIL_WITHOUT_CHECKPOINT -> loseTailWithoutCheckpoint(environment, history, input, last);
             case TRIMMED_INPUT -> {
                 environment.cluster().append(new ProducerRecord<>(inputTopic, partition, null, null));
                 input.deleteBefore(input.getOffsets().end());
@@ -114,6 +155,7 @@ enum LogDamage {
         return switch (this) {
             case LOST_CHANGELOG_TAIL,
                     LOST_COMMITS_AND_RESULTS,
+                    LOST_TAIL_WITHOUT_CHECKPOINT,
                     FOREIGN_CHANGELOG_RECORD,
                     REPLACED_LAST_COMMIT,
                     FORKED_CHANGELOG,
@@ -123,6 +165,27 @@ enum LogDamage {
                     TRIMMED_INPUT -> List.of(partition);
             default -> IntStream.range(0, scenario.taskCount()).boxed().toList();
         };
+    }
+
+    private static void loseTailWithoutCheckpoint(
+            Environment environment, History history, SimulatedPartition input, CommitPoint last) {
+        int partition = input.getName().partition();
+        long earlierCount = last.header().sequence() - 1;
+        CommitPoint kept = history.getCommit(
+                partition, earlierCount - environment.scheduler().drawLogUniform(earlierCount));
+        environment
+                .getPartition(environment.getTopics().getChangelog(), partition)
+                .loseTail(Objects.requireNonNull(history.getNextCommit(partition, kept))
+                        .offset());
+        InputPosition position = kept == null
+                ? null
+                : kept.header().progress().positions().get(input.getName().topic());
+        if (environment.workload() instanceof PaymentsWorkload
+                && position != null
+                && !input.readCommitted(position.offset()).isEmpty()
+                && environment.scheduler().drawChance(0.7)) {
+            environment.cluster().getGroupOffsets().clear();
+        }
     }
 
     private static void recreateChangelog(Environment environment) {

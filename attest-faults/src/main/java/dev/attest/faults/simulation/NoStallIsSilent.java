@@ -10,6 +10,7 @@ import dev.attest.task.PhaseName;
 import dev.attest.worker.WorkerStatus;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class NoStallIsSilent implements Invariant {
     private final History history;
     private final UnaryOperator<CopyReport> reportFilter;
     private final Map<Integer, WorkerId> owners = new HashMap<>();
+    private final Set<String> placementKeys = new HashSet<>();
     private Map<Integer, Long> silentSinceMs = new HashMap<>();
 
     /** Starts the periodic check. A test of the check alters the reports with {@code reportFilter}. */
@@ -48,9 +50,16 @@ final class NoStallIsSilent implements Invariant {
             silentSinceMs.remove(committed.partition());
         } else if (event instanceof Event.ControlAppended appended
                 && appended.record() instanceof ControlRecord.Placement placement
+                && acceptPlacementKey(appended.key())
                 && !Objects.equals(owners.put(placement.partition(), placement.owner()), placement.owner())) {
             silentSinceMs.remove(placement.partition());
         }
+    }
+
+    /** Returns false for a key of format version 1 that the workers ignore, because its version 2 key exists. */
+    private boolean acceptPlacementKey(String key) {
+        placementKeys.add(key);
+        return !placementKeys.contains("v2/" + key);
     }
 
     private void checkReports() {

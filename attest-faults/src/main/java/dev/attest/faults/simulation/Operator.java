@@ -45,7 +45,10 @@ record Operator(Environment environment, Fleet fleet, History history) {
             tryOtherActions(damage);
         }
         steps.forEach(this::runAction);
-        environment.recorder().record(new Event.LogRepaired(damage == LogDamage.RECREATED_CONTROL_TOPIC));
+        environment
+                .recorder()
+                .record(new Event.LogRepaired(damage == LogDamage.RECREATED_CONTROL_TOPIC
+                        || damage == LogDamage.RECREATED_CHANGELOG_AND_CONTROL_TOPIC));
         runAction(Action.RESUME);
     }
 
@@ -64,7 +67,10 @@ record Operator(Environment environment, Fleet fleet, History history) {
             case RECREATED_CONTROL_TOPIC -> List.of(Action.REPIN, Action.KEEP_OFFSETS);
             case RECREATED_INPUT -> List.of(Action.REPIN);
             case LOST_INPUT_TAIL, TRIMMED_INPUT -> List.of(Action.MOVE_INPUT);
-            case ADDED_INPUT_PARTITION -> throw new IllegalArgumentException("the runbook has no steps for " + damage);
+            case RECREATED_CHANGELOG_AND_CONTROL_TOPIC ->
+                List.of(Action.REPIN, Action.RESEED, Action.SET_ASIDE, Action.KEEP_OFFSETS);
+            case ADDED_INPUT_PARTITION, LOST_TAIL_WITHOUT_CHECKPOINT ->
+                throw new IllegalArgumentException("the simulation has no steps for " + damage);
         };
     }
 

@@ -117,7 +117,7 @@ public final class Simulation {
             awaitRebuild();
         } else if (scenario.logDamage() != null) {
             awaitHalt(scenario.logDamage());
-            if (scenario.logDamage() != LogDamage.ADDED_INPUT_PARTITION) {
+            if (scenario.logDamage().isFollowedByRunbook()) {
                 followRunbook(scenario.logDamage());
                 awaitRebuild();
             }
@@ -245,6 +245,7 @@ public final class Simulation {
             fleet.crashAll(true);
         }
         List<Integer> partitions = damage.apply(environment, history);
+        damage.deleteCopies(environment, fleet, partitions);
         recorder.record(new Event.LogDamaged(damage.name(), partitions));
         producer.start(scenario.maxInputGapMs());
         runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));

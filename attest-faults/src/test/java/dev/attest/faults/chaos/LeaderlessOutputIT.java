@@ -58,13 +58,21 @@ class LeaderlessOutputIT {
             }
             // The successor finds the commit in the changelog, and fences its session with an abort.
             ChildProcess successor = job.startWorker();
-            waitUntil("the successor's verdict", () -> successor.readLog().contains("REBUILD"));
+            // It waits for the output only after its barrier.
+            waitUntil(
+                    "the successor's wait for the output",
+                    () -> successor
+                            .readLog()
+                            .lines()
+                            .anyMatch(line -> line.matches(".*claiming it again, after waiting.*output.*")));
             outputBrokers.forEach(ChildProcess::start);
             brokers.cluster().waitForBrokers();
 
             job.stopLoad();
             job.resendAndCheck();
-            assertThat(successor.readLog()).containsPattern("Wrote the marker .*leaderless-output.* is COMMITTED");
+            assertThat(successor.readLog())
+                    .contains("REBUILD")
+                    .containsPattern("Wrote the marker .*leaderless-output.* is COMMITTED");
         }
     }
 

@@ -24,7 +24,18 @@ class RunbookTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ADDED_INPUT_PARTITION")
+    @ValueSource(longs = {1, 2, 3})
+    void lostTailThatNoDiskHasHaltsItsTask(long seed) {
+        assertThat(new Simulation(seed, LogDamage.LOST_TAIL_WITHOUT_CHECKPOINT, null)
+                        .run()
+                        .getCounts())
+                .containsKey("log damage: " + LogDamage.LOST_TAIL_WITHOUT_CHECKPOINT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"ADDED_INPUT_PARTITION", "LOST_TAIL_WITHOUT_CHECKPOINT"})
     void everyRetainedInputGetsOneResultAfterTheRunbook(LogDamage damage) {
         long firstSeed = 1_000_000L * damage.name().length();
         List<String> failures = LongStream.range(firstSeed, firstSeed + SEED_COUNT)
