@@ -12,6 +12,7 @@ final class AccessScope {
 
     private final CallRevocation revocation = new CallRevocation();
     private long callIndex;
+    private volatile boolean isOverdue;
 
     CallRevocation getRevocation() {
         return revocation;
@@ -25,6 +26,23 @@ final class AccessScope {
     void exit() {
         owner = null;
         endCall();
+        if (isOverdue) {
+            isOverdue = false;
+        }
+    }
+
+    /** See {@link dev.attest.program.Execution#requestYield}. */
+    long requestYield(Thread thread) {
+        if (!isOwner(thread)) {
+            return -1;
+        }
+        isOverdue = true;
+        return callIndex;
+    }
+
+    /** Returns whether the slice should end. This costs less than a reading of the clock after each call. */
+    boolean isOverdue() {
+        return isOverdue;
     }
 
     /** Invalidates the scans of the call of user code that has just ended. */

@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.runtime.AbandonedCallError;
-import java.util.Set;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /**
@@ -14,14 +14,17 @@ final class CallRevocation {
             Pattern.compile("dev\\.attest\\.(execution|store|log|task|runtime)\\..*");
 
     /** After the user code that these methods call, they touch nothing outside their execution before the check. */
-    private static final Set<String> CALLER_NAMES = Set.of(
-            "callProcessor",
-            "deserializeGroup",
-            "prefetchGroup",
-            "deserializeRecord",
-            "deserializeValue",
-            "fireTimer",
-            "closeWindow");
+    private static final Pattern CALLER = Pattern.compile("dev\\.attest\\.execution\\.("
+            + String.join(
+                    "|",
+                    "InputRunner#(callProcessor|callReject|prefetchGroup|deserialize.*|lambda.requestEndOffset.*)",
+                    "TaskScope#(callReadOnly|lambda.callFactory.*)",
+                    "TypedTimers#fireTimer",
+                    "TypedWindowStore#(closeWindow|update)",
+                    "Scans.*#tryAdvance",
+                    "StoreCodec#(encode|decode)",
+                    "StagedOutputs.*#serializeRecord")
+            + ")");
 
     private volatile boolean isRevoked;
 
@@ -54,8 +57,10 @@ final class CallRevocation {
             if (RUNTIME_CLASS.matcher(frames[index].getClassName()).matches()) {
                 return index == 0
                         ? frames[index].getMethodName().equals("awaitDecision")
-                        : CALLER_NAMES.contains(frames[index].getMethodName())
-                                && !frames[index - 1].getClassName().startsWith("java.");
+                        : CALLER.matcher(frames[index].getClassName() + "#" + frames[index].getMethodName())
+                                        .matches()
+                                && Arrays.stream(frames, 0, index)
+                                        .anyMatch(frame -> !"java.base".equals(frame.getModuleName()));
             }
         }
         return false;

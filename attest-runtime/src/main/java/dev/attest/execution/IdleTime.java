@@ -4,12 +4,12 @@ import dev.attest.program.LogQueries;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import java.time.Duration;
-import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the stream time of a task without input. It takes a reading of the brokers' clock and only then asks for the end of
- * each input, so a task that has reached those ends has processed every record from before that reading. The worker's clocks
+ * Finds the stream time of a task without input. It takes a reading of the brokers' clock and only then creates an
+ * {@link InputBarrier}, so a task that has passed it has processed every record from before that reading. The worker's clocks
  * only select when it asks ({@code journal/idle-timers.md}).
  */
 final class IdleTime {
@@ -18,10 +18,10 @@ final class IdleTime {
     /** Limits the requests of a task with dense timers. */
     private static final long MIN_CHECK_INTERVAL_MS = 250;
 
-    private record Check(long brokerTimeMs, List<Request<Long>> endOffsets) {}
+    private record Check(long brokerTimeMs, InputBarrier barrier) {}
 
     private final long maxDelayMs;
-    private final List<InputQueue> queues;
+    private final Supplier<InputBarrier> barriers;
     private final LogQueries queries;
     private final Clock clock;
     private @Nullable Request<Long> timeRequest;
@@ -31,9 +31,9 @@ final class IdleTime {
     private @Nullable Check check;
     private long nextCheckMs = Long.MIN_VALUE;
 
-    IdleTime(Duration maxDelay, List<InputQueue> queues, LogQueries queries, Clock clock) {
+    IdleTime(Duration maxDelay, Supplier<InputBarrier> barriers, LogQueries queries, Clock clock) {
         maxDelayMs = maxDelay.toMillis();
-        this.queues = queues;
+        this.barriers = barriers;
         this.queries = queries;
         this.clock = clock;
     }
@@ -43,30 +43,16 @@ final class IdleTime {
         if (check == null && clock.getMonotonicMs() >= nextCheckMs) {
             long brokerTimeMs = pollBrokerTimeMs(dueMs);
             if (brokerTimeMs - maxDelayMs >= dueMs) {
-                check = new Check(
-                        brokerTimeMs,
-                        queues.stream()
-                                .map(queue -> queue.requestEndOffset(null))
-                                .toList());
+                check = new Check(brokerTimeMs, barriers.get());
             }
         }
-        if (check == null || !hasReachedEnds(check)) {
+        if (check == null || !check.barrier().poll()) {
             return NONE;
         }
         long timeMs = check.brokerTimeMs() - maxDelayMs;
         check = null;
         nextCheckMs = clock.getMonotonicMs() + MIN_CHECK_INTERVAL_MS;
         return timeMs;
-    }
-
-    private boolean hasReachedEnds(Check pending) {
-        for (int index = 0; index < queues.size(); index++) {
-            Request<Long> endOffset = pending.endOffsets().get(index);
-            if (!endOffset.poll() || !queues.get(index).hasReached(endOffset.getResult())) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Returns a time that the brokers' clock has passed. */

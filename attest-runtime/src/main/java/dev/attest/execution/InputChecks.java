@@ -65,8 +65,8 @@ final class InputChecks {
             time.beginRecordWithInvalidTimestamp(isUntimed, brokerTime.requireAnswer());
         } else if (isUntimed) {
             time.beginUntimedRecord(timestampMs);
-        } else if (timestampMs > time.getStreamTimeMs()) {
-            time.setStreamTimeMs(timestampMs);
+        } else {
+            time.beginTimedRecord(timestampMs);
         }
     }
 

@@ -161,6 +161,7 @@ final class InputRunner<K, V> {
         prepared = new ArrayDeque<>(outcomes.size());
         for (Object outcome : outcomes) {
             if (outcome instanceof InputRecord<?, ?> record) {
+                scope.getAccess().endCall();
                 try {
                     callOffset = record.getOffset();
                     current.prefetch((InputRecord<K, V>) record);
@@ -171,6 +172,10 @@ final class InputRunner<K, V> {
                 }
             }
             prepared.addLast(outcome);
+            if (scope.getAccess().isOverdue()) {
+                maxGroupRecords = 1;
+                return;
+            }
         }
     }
 
@@ -191,17 +196,19 @@ final class InputRunner<K, V> {
         for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
             groupBytes += records.getValueLength(index);
             if (removal != null && records.getOffset(index) == removedOffset) {
+                // No later record's call may precede the commit of the removal.
                 outcomes.add(removal);
-                continue;
+                break;
             }
             if (records.getOffset(index) == heldOffset) {
                 outcomes.add(new TransientException(FailurePolicy.HOLD_REASON));
-                continue;
+                break;
             }
             if (records.getDefect() != null) {
                 outcomes.add(new InvalidRecordException(records.getDefect()));
                 continue;
             }
+            scope.getAccess().endCall();
             try {
                 callOffset = records.getOffset(index);
                 InputRecord<K, V> record = deserializeRecord(records, index, keys, values);
@@ -210,6 +217,9 @@ final class InputRunner<K, V> {
                 outcomes.add(record);
             } catch (Throwable cause) {
                 outcomes.add(abortCall(records.getOffset(index), cause));
+            }
+            if (scope.getAccess().isOverdue()) {
+                break;
             }
         }
         return outcomes;
@@ -313,6 +323,7 @@ final class InputRunner<K, V> {
     /** Returns the result of {@link Processor#reject} for the first record. Its writes are pending only if that is true. */
     private boolean callReject(String reason) {
         Processor<K, V> current = getProcessor();
+        scope.beginAuxiliaryCall();
         ConsumerRecord<byte[], byte[]> source = beginRemoval();
         try {
             boolean isRejected = current.reject(InputRecord.deserialize(source, BYTES, BYTES), reason);
@@ -330,6 +341,8 @@ final class InputRunner<K, V> {
                     source.offset(),
                     abortCall(source.offset(), cause));
             return false;
+        } finally {
+            scope.endAuxiliaryCall();
         }
     }
 

@@ -113,6 +113,7 @@ final class Scheduler {
                     && removal.record().equals(createId(schedule, queueKey))) {
                 scope.getEntries(schedule.storeName()).delete(queueKey);
                 scope.getFailurePolicy().onRemoved(removal);
+                scope.setRemovalApplied(true);
             } else {
                 RecordId held = scope.getFailurePolicy().getHeldRecord();
                 if (held != null && held.position() == dueMs && held.equals(createId(schedule, queueKey))) {
@@ -143,7 +144,7 @@ final class Scheduler {
 
     /** Returns whether {@code entry} was due and is not first in its queue. */
     boolean hasPassed(RecordId entry) {
-        return scope.getStreamTimeMs() >= entry.position()
+        return scope.getTime().getStreamTimeMs() >= entry.position()
                 && schedules.stream().noneMatch(schedule -> {
                     byte[] key = schedule.queue().peekKey();
                     return key != null && entry.equals(createId(schedule, key));
@@ -180,7 +181,7 @@ final class Scheduler {
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     queue::peekKey,
-                    scope::getStreamTimeMs,
+                    scope.getTime()::getStreamTimeMs,
                     0,
                     key -> timers.fireTimer(key, handler));
         };
@@ -197,7 +198,7 @@ final class Scheduler {
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     queue::peekKey,
-                    scope::getStreamTimeMs,
+                    scope.getTime()::getStreamTimeMs,
                     timestampOffsetMs,
                     key -> windows.closeWindow(key, handler));
         };

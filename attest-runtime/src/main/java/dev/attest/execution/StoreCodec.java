@@ -25,11 +25,15 @@ final class StoreCodec<T> {
             throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");
         }
         // The serializer can reuse its array, or return one that the caller still changes.
-        return bytes.clone();
+        byte[] copy = bytes.clone();
+        access.getRevocation().throwIfRevoked();
+        return copy;
     }
 
     /** Decodes {@code bytes}, which the result can share: the caller must not pass an array that the store holds. */
     T decode(byte[] bytes) {
-        return deserializer.deserialize(topic, bytes);
+        T object = deserializer.deserialize(topic, bytes);
+        access.getRevocation().throwIfRevoked();
+        return object;
     }
 }

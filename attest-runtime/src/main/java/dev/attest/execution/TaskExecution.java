@@ -46,6 +46,7 @@ final class TaskExecution implements Execution {
     private final List<MergeGroup> groups;
     private final LogQueries queries;
     private final @Nullable IdleTime idleTime;
+    private final @Nullable StageTime stageTime;
     private @Nullable Scheduler scheduler;
 
     private InputProgress drainedProgress;
@@ -85,11 +86,15 @@ final class TaskExecution implements Execution {
             }
         }
         groups = MergeGroup.createGroups(inputs);
+        List<InputQueue> queues = inputs.stream().map(InputRunner::getQueue).toList();
+        stageTime = StageTime.isApplicable(application, scope.getTaskCount())
+                ? new StageTime(scope.getTime(), () -> new InputBarrier(topics, queues, context))
+                : null;
         idleTime = application.maxIdleDelay() == null
                 ? null
                 : new IdleTime(
                         application.maxIdleDelay(),
-                        inputs.stream().map(InputRunner::getQueue).toList(),
+                        () -> new InputBarrier(topics, queues, context),
                         context.queries(),
                         clock);
         // Starts the first reading of the brokers' clock together with the first fetch.
@@ -115,8 +120,12 @@ final class TaskExecution implements Execution {
             for (InputRunner<?, ?> input : inputs) {
                 input.getChecks().resetTimestampLimit();
             }
+            if (stageTime != null) {
+                idleTargetMs = Math.max(idleTargetMs, stageTime.pollTimeMs());
+            }
+            scope.setRemovalApplied(false);
             for (MergeGroup group : groups) {
-                hasWorked |= group.pollWait(scope) && processSlice(group, scheduler);
+                hasWorked |= !scope.isRemovalApplied() && group.pollWait(scope) && processSlice(group, scheduler);
             }
             return hasWorked || advanceIdleTime(scheduler);
         } finally {
@@ -147,11 +156,20 @@ final class TaskExecution implements Execution {
 
     @Override
     public @Nullable RecordId findCurrentRecord() {
+        RecordId auxiliary = scope.findAuxiliaryCall();
+        if (auxiliary != null) {
+            return auxiliary;
+        }
         return inputs.stream()
                 .map(InputRunner::findCurrentRecord)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(scheduler == null ? null : scheduler.findCurrentEntry());
+    }
+
+    @Override
+    public long requestYield(Thread thread) {
+        return scope.getAccess().requestYield(thread);
     }
 
     @Override
@@ -243,7 +261,7 @@ final class TaskExecution implements Execution {
     private boolean advanceIdleTime(Scheduler dueWork) {
         long timeMs =
                 idleTime != null && isCaughtUp() ? idleTime.pollTimeMs(dueWork.findNextHandlerTimeMs()) : IdleTime.NONE;
-        if (timeMs <= scope.getStreamTimeMs()) {
+        if (timeMs <= scope.getTime().getStreamTimeMs()) {
             return false;
         }
         idleTargetMs = timeMs;
@@ -262,6 +280,9 @@ final class TaskExecution implements Execution {
             }
             hasUndrainedWork = true;
             units += stepUnits;
+            if (scope.isRemovalApplied() || scope.getAccess().isOverdue()) {
+                break;
+            }
             if (units >= nextClockRead) {
                 long nowMs = clock.getMonotonicMs();
                 if (nowMs >= deadlineMs) {
@@ -279,7 +300,7 @@ final class TaskExecution implements Execution {
             if (dueWork.runNextDue()) {
                 return 1;
             }
-            if (idleTargetMs > scope.getStreamTimeMs()) {
+            if (idleTargetMs > scope.getTime().getStreamTimeMs()) {
                 dueWork.advanceTime(idleTargetMs);
                 return 1;
             }
@@ -301,9 +322,10 @@ final class TaskExecution implements Execution {
         InputQueue queue = input.getQueue();
 
         int valueBytes = queue.getRecords().getValueLength(queue.getFirstIndex());
-        long previousTimeMs = scope.getStreamTimeMs();
+        long previousTimeMs = scope.getTime().getStreamTimeMs();
         input.getChecks().beginFirstRecord();
-        if (scope.getStreamTimeMs() > previousTimeMs && dueWork.advanceTime(scope.getStreamTimeMs())) {
+        if (scope.getTime().getStreamTimeMs() > previousTimeMs
+                && dueWork.advanceTime(scope.getTime().getStreamTimeMs())) {
             return 1;
         }
         scope.beginRecord(input.getChecks());
@@ -324,8 +346,10 @@ final class TaskExecution implements Execution {
         if (isSample) {
             queue.getPredictor().announceBatch();
         }
+        scope.getTime().completeRecord();
         processedCount++;
-        return isRemoved ? SLICE_UNITS : 1L + valueBytes / VALUE_BYTES_PER_UNIT;
+        scope.setRemovalApplied(isRemoved);
+        return 1L + valueBytes / VALUE_BYTES_PER_UNIT;
     }
 
     /** Positions of topics that are no longer inputs are kept, so that adding one back repeats no record. */
@@ -343,7 +367,7 @@ final class TaskExecution implements Execution {
         inputs.forEach(input -> input.getQueue().saveAttributes(attributes));
         return new InputProgress(
                 Collections.unmodifiableSortedMap(positions),
-                scope.getStreamTimeMs(),
+                scope.getTime().getStreamTimeMs(),
                 drainedProgress.topicIds(),
                 Collections.unmodifiableSortedMap(attributes));
     }

@@ -13,6 +13,7 @@ import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Timers;
 import dev.attest.api.Topic;
+import dev.attest.api.TransientException;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowStore;
 import dev.attest.api.WindowedSet;
@@ -21,6 +22,7 @@ import dev.attest.log.Topics;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Stall;
 import dev.attest.store.KeyValueBuffer;
@@ -49,6 +51,9 @@ final class TaskScope implements TaskContext {
     private final TaskTime time;
     private final OutputPartitionCounts outputPartitionCounts;
     private final @Nullable StatePartitionCheck partitionCheck;
+    private final RecordId auxiliaryId;
+    private boolean isInAuxiliaryCall;
+    private boolean isRemovalApplied;
     private @Nullable InputChecks currentInput;
     private @Nullable Request<Long> brokerTimeRequest;
     private @Nullable PendingAnswerException brokerTimeWait;
@@ -59,6 +64,7 @@ final class TaskScope implements TaskContext {
         this.application = application;
         this.context = context;
         applicationId = topics.applicationId();
+        auxiliaryId = new RecordId("call:factory-or-reject-or-priority", context.partition(), 0);
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress(), transaction);
         if (application.inputs().stream()
@@ -80,7 +86,7 @@ final class TaskScope implements TaskContext {
 
     @Override
     public long getStreamTimeMs() {
-        return time.getStreamTimeMs();
+        return time.getVisibleTimeMs();
     }
 
     @Override
@@ -237,6 +243,8 @@ final class TaskScope implements TaskContext {
             TaskTime.StoreTime storeTime = time.getStoreTime(store.name());
             if (store instanceof WindowedSetSpec<?, ?> && storeTime.isOwn()) {
                 context.state().setExpiryTimeMs(store.name(), storeTime.getTimeMs());
+            } else if (store instanceof WindowedSetSpec<?, ?> && time.getPendingTimeMs() > time.getStreamTimeMs()) {
+                context.state().setExpiryTimeMs(store.name(), time.getPendingTimeMs());
             }
         }
         time.saveAttributes(attributes);
@@ -246,6 +254,15 @@ final class TaskScope implements TaskContext {
         if (partitionCheck != null) {
             partitionCheck.saveAttributes(attributes);
         }
+    }
+
+    /** A removal must commit before the next call, whose hold would replace the operator's decision. */
+    boolean isRemovalApplied() {
+        return isRemovalApplied;
+    }
+
+    void setRemovalApplied(boolean value) {
+        isRemovalApplied = value;
     }
 
     FailurePolicy getFailurePolicy() {
@@ -288,6 +305,7 @@ final class TaskScope implements TaskContext {
 
     /** Calls user code that may not write. If it throws, the task halts. */
     <T> T callReadOnly(Supplier<T> call, Supplier<String> description) {
+        beginAuxiliaryCall();
         try {
             T result = call.get();
             transaction.rethrowStoreFailure();
@@ -297,7 +315,28 @@ final class TaskScope implements TaskContext {
             throw new ProcessingException(
                     description.get() + " failed: " + ProcessingException.describeCause(cause),
                     transaction.abort(cause));
+        } finally {
+            endAuxiliaryCall();
         }
+    }
+
+    /** Precedes user code that skipping a record would not avoid, such as a factory. All such calls have one ID. */
+    void beginAuxiliaryCall() {
+        if (auxiliaryId.equals(failurePolicy.getHeldRecord())) {
+            throw new ProcessingException(auxiliaryId, new TransientException(FailurePolicy.HOLD_REASON));
+        }
+        getAccess().endCall();
+        isInAuxiliaryCall = true;
+    }
+
+    void endAuxiliaryCall() {
+        isInAuxiliaryCall = false;
+    }
+
+    /** See {@link dev.attest.program.Execution#findCurrentRecord}. */
+    @Nullable
+    RecordId findAuxiliaryCall() {
+        return isInAuxiliaryCall ? auxiliaryId : null;
     }
 
     KeyValueBuffer getEntries(String name) {

@@ -13,6 +13,8 @@ final class TaskTime {
     static final long MAX_LEAD_MS = 3_600_000;
 
     private static final String ATTRIBUTE_PREFIX = "time:";
+    private static final String PENDING_ATTRIBUTE_NAME = "pending-time";
+    private static final String PENDING_VALUE_PREFIX = "1;";
     private static final long NONE = -1;
 
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
@@ -21,12 +23,25 @@ final class TaskTime {
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
+    private boolean isDeferred;
+
+    /** The largest valid timestamp so far, while stream time is deferred. */
+    private long pendingTimeMs;
+
+    /** Like {@link #pendingTimeMs}, with the current record; 0 in a handler. */
+    private long minVisibleTimeMs;
+
     private Runnable ownTimeCheck = () -> {};
 
     /** {@code transaction} is null for a read of committed state, which has no time of its own. */
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
         this.transaction = transaction;
         streamTimeMs = progress.streamTimeMs();
+        String pending = progress.attributes().getOrDefault(PENDING_ATTRIBUTE_NAME, "");
+        if (pending.startsWith(PENDING_VALUE_PREFIX)) {
+            pendingTimeMs = Long.parseLong(pending.substring(PENDING_VALUE_PREFIX.length()));
+            minVisibleTimeMs = transaction == null ? pendingTimeMs : 0;
+        }
         progress.attributes().forEach((name, value) -> {
             if (name.startsWith(ATTRIBUTE_PREFIX)) {
                 getStoreTime(name.substring(ATTRIBUTE_PREFIX.length())).ownTimeMs = Long.parseLong(value);
@@ -48,24 +63,56 @@ final class TaskTime {
     }
 
     long getWriteTimeMs() {
-        return Math.max(streamTimeMs, minWriteTimeMs);
+        return Math.max(getVisibleTimeMs(), minWriteTimeMs);
+    }
+
+    /** From now on, records advance only the time that processors see. {@link StageTime} advances stream time. */
+    void deferStreamTime() {
+        isDeferred = true;
+    }
+
+    long getPendingTimeMs() {
+        return pendingTimeMs;
+    }
+
+    /** Returns the stream time as user code sees it. */
+    long getVisibleTimeMs() {
+        return Math.max(streamTimeMs, minVisibleTimeMs);
+    }
+
+    void beginTimedRecord(long timestampMs) {
+        if (isDeferred) {
+            minVisibleTimeMs = Math.max(pendingTimeMs, timestampMs);
+        } else {
+            streamTimeMs = Math.max(streamTimeMs, Math.max(pendingTimeMs, timestampMs));
+        }
+    }
+
+    /** Follows a record that has left its queue. */
+    void completeRecord() {
+        if (isDeferred) {
+            pendingTimeMs = minVisibleTimeMs;
+        }
     }
 
     void beginUntimedRecord(long timestampMs) {
         isRecordUntimed = true;
         untimedTimestampMs = timestampMs;
         minWriteTimeMs = timestampMs;
+        minVisibleTimeMs = pendingTimeMs;
     }
 
     void beginRecordWithInvalidTimestamp(boolean isUntimed, long brokerTimeMs) {
         isRecordUntimed = isUntimed;
         untimedTimestampMs = 0;
         minWriteTimeMs = brokerTimeMs;
+        minVisibleTimeMs = pendingTimeMs;
     }
 
     void endRecord() {
         isRecordUntimed = false;
         minWriteTimeMs = 0;
+        minVisibleTimeMs = 0;
     }
 
     StoreTime getStoreTime(String storeName) {
@@ -73,6 +120,11 @@ final class TaskTime {
     }
 
     void saveAttributes(Map<String, String> attributes) {
+        if (pendingTimeMs > streamTimeMs) {
+            attributes.put(PENDING_ATTRIBUTE_NAME, PENDING_VALUE_PREFIX + pendingTimeMs);
+        } else {
+            attributes.remove(PENDING_ATTRIBUTE_NAME);
+        }
         storeTimes.forEach((name, time) -> {
             if (time.isOwn()) {
                 attributes.put(ATTRIBUTE_PREFIX + name, Long.toString(time.ownTimeMs));
@@ -94,7 +146,7 @@ final class TaskTime {
         }
 
         long getTimeMs() {
-            return isOwn() ? ownTimeMs : streamTimeMs;
+            return isOwn() ? ownTimeMs : getVisibleTimeMs();
         }
 
         /** Returns the time from which a new entry's window or time to live counts. */
@@ -134,7 +186,7 @@ final class TaskTime {
         }
 
         private long getCallTimeMs() {
-            return isRecordUntimed ? untimedTimestampMs : streamTimeMs;
+            return isRecordUntimed ? untimedTimestampMs : getVisibleTimeMs();
         }
     }
 }

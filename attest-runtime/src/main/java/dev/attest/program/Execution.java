@@ -37,6 +37,13 @@ public interface Execution extends AutoCloseable {
     RecordId findCurrentRecord();
 
     /**
+     * Makes a slice that {@code thread} runs end after the current call of user code. Thread-safe.
+     *
+     * @return a number that differs for each call, or -1 if {@code thread} is not in this execution
+     */
+    long requestYield(Thread thread);
+
+    /**
      * Abandons the call of user code in which {@code thread} hangs, if any, so that another thread may continue its loop. Thread-safe.
      *
      * @return what {@link #processInput} throws from now on, or null

@@ -3,6 +3,8 @@ package dev.attest.program;
 import dev.attest.api.Partitioner;
 import dev.attest.log.LogDescription;
 import dev.attest.runtime.Request;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,12 @@ public interface LogQueries {
      * record with {@code barrierValue}, or, if that is null, the end offset from a leader that its followers confirm.
      */
     Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue);
+
+    /** Gives the end offset of every partition of {@code inputs}. */
+    Request<Map<TopicPartition, Long>> requestEndOffsets(List<String> inputs);
+
+    /** Gives positions in {@code inputs} that the tasks have committed. They can be old, and some can be missing. */
+    Request<Map<TopicPartition, Long>> requestCommittedOffsets(List<String> inputs);
 
     /** Once this succeeds, no query skips the task {@code partition} because it has reported {@code hash}. */
     Request<Boolean> revokePartitioner(int partition, Partitioner hash);

@@ -15,6 +15,7 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.SharedCall;
 import dev.attest.store.FeatureLevel;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +33,7 @@ public final class SharedQueries {
     private final BrokerClock brokerClock;
     private volatile boolean isDraining;
     private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
+    private final Map<List<String>, InputOffsets> inputOffsets = new ConcurrentHashMap<>();
 
     public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock) {
         control = new ControlWriter(log, topics.getControl(), monitor::getFeatureLevel);
@@ -102,6 +104,17 @@ public final class SharedQueries {
             }
 
             @Override
+            public Request<Map<TopicPartition, Long>> requestEndOffsets(List<String> inputs) {
+                return new Request<>("find the ends of " + inputs, host, getInputOffsets(inputs)::requestEndOffsets);
+            }
+
+            @Override
+            public Request<Map<TopicPartition, Long>> requestCommittedOffsets(List<String> inputs) {
+                return new Request<>(
+                        "read the consumer group's offsets", host, getInputOffsets(inputs)::requestCommittedOffsets);
+            }
+
+            @Override
             public Request<Boolean> revokePartitioner(int partition, Partitioner hash) {
                 // At feature level 1, no commit has the attribute from which a partitioner is reported.
                 return startRequest(
@@ -127,6 +140,12 @@ public final class SharedQueries {
     /** Sets the result of {@link LogQueries#isDraining}. */
     public void setDraining(boolean value) {
         isDraining = value;
+    }
+
+    private InputOffsets getInputOffsets(List<String> inputs) {
+        return inputOffsets.computeIfAbsent(
+                inputs,
+                unused -> new InputOffsets(log, inputs, monitor.getChangelog().getPartitionCount()));
     }
 
     private CompletableFuture<Boolean> checkSize(TopicSize size) {

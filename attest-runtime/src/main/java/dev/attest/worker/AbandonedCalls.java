@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,8 @@ import org.slf4j.LoggerFactory;
  */
 final class AbandonedCalls {
     private static final Logger LOGGER = LoggerFactory.getLogger(AbandonedCalls.class);
+
+    record CallId(Execution execution, long index) {}
 
     private record Call(RecordDecision hold, Thread thread, long controlPosition) {}
 
@@ -47,6 +50,19 @@ final class AbandonedCalls {
     /** The tasks move after one progress timeout, so another worker passes a record that hangs only here. */
     long getTimeoutMs() {
         return 2 * context.settings().progressTimeoutMs();
+    }
+
+    /** Asks {@code thread} to end its slice, and returns the call of user code that it is in, or null. */
+    @Nullable
+    CallId requestYield(Thread thread) {
+        for (TaskSlot slot : dispatcher.getSlots()) {
+            Execution execution = slot.getTask().getReporter().getActivity().execution();
+            long callIndex = execution == null ? -1 : execution.requestYield(thread);
+            if (execution != null && callIndex >= 0) {
+                return new CallId(execution, callIndex);
+            }
+        }
+        return null;
     }
 
     /** Returns whether another thread must take over the loop of {@code thread}. */

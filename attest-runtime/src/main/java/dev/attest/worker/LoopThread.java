@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,9 @@ final class LoopThread {
 
     /** A longer gap between two observations is a pause of the whole process. */
     private static final long MAX_OBSERVATION_GAP_MS = 200;
+
+    /** A slice reads the clock only after many calls, so a longer one is asked to end. */
+    private static final long YIELD_TIMEOUT_MS = 300;
 
     private final String name;
     private final Loop loop;
@@ -27,6 +31,10 @@ final class LoopThread {
     private long observedLoopTimeMs;
     private long observedAtMs;
     private long hangDurationMs;
+    private AbandonedCalls.@Nullable CallId observedCall;
+
+    /** The value of {@link #hangDurationMs} when {@link #observedCall} was first seen. */
+    private long callStartMs;
 
     LoopThread(String name, Loop loop, CompletableFuture<Void> termination, Runnable afterStep, Runnable onExit) {
         this.name = name;
@@ -55,7 +63,12 @@ final class LoopThread {
                 : 0;
         observedLoopTimeMs = loopTimeMs;
         observedAtMs = nowMs;
-        if (hangDurationMs >= calls.getTimeoutMs() && calls.abandonCall(thread)) {
+        AbandonedCalls.CallId call = hangDurationMs >= YIELD_TIMEOUT_MS ? calls.requestYield(thread) : null;
+        if (call == null || !call.equals(observedCall)) {
+            observedCall = call;
+            callStartMs = hangDurationMs;
+        }
+        if (hangDurationMs - callStartMs >= calls.getTimeoutMs() && calls.abandonCall(thread)) {
             hangDurationMs = 0;
             thread.setName(name + "-abandoned");
             thread = new Thread(this::runLoop, name);

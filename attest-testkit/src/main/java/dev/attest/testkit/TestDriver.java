@@ -44,6 +44,9 @@ public final class TestDriver {
     /** Also covers the two periodic steps in which an idle task can ask for the time and advance. */
     private static final long IDLE_QUIET_PERIOD_MS = 2_500;
 
+    /** Time behind a repartition stage waits until the tasks have published their positions. */
+    private static final long STAGE_QUIET_PERIOD_MS = 2_000;
+
     private static final long TIMEOUT_MS = 600_000;
 
     private final Scheduler scheduler = new Scheduler(1);
@@ -187,7 +190,13 @@ public final class TestDriver {
     }
 
     private static long selectQuietPeriodMs(Application application) {
-        return application.maxIdleDelay() == null ? QUIET_PERIOD_MS : IDLE_QUIET_PERIOD_MS;
+        long stageCount = application.inputs().stream()
+                .filter(input -> input.topic().isManaged())
+                .count();
+        if (application.maxIdleDelay() != null) {
+            return IDLE_QUIET_PERIOD_MS + stageCount * STAGE_QUIET_PERIOD_MS;
+        }
+        return QUIET_PERIOD_MS + (application.windows().isEmpty() ? 0 : stageCount * STAGE_QUIET_PERIOD_MS);
     }
 
     private void crashWorker() {

@@ -5,6 +5,8 @@ import dev.attest.log.LogDescription;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -35,6 +37,16 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
     @Override
     public Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue) {
         throw new UnsupportedOperationException("no input has priority");
+    }
+
+    @Override
+    public Request<Map<TopicPartition, Long>> requestEndOffsets(List<String> inputs) {
+        throw new UnsupportedOperationException("no input is repartitioned");
+    }
+
+    @Override
+    public Request<Map<TopicPartition, Long>> requestCommittedOffsets(List<String> inputs) {
+        throw new UnsupportedOperationException("no input is repartitioned");
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.attest.Attest;
 import dev.attest.RunningWorker;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
@@ -27,10 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -195,6 +198,84 @@ class FailedRecordIT {
     }
 
     @Test
+    void resultAboveTheSegmentSizeFailsOnlyItsRecord() {
+        createTopics("segment");
+        setOutputLimit(4 << 20);
+        setTopicConfig("output", "segment.bytes", 1 << 20);
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(0, " ".repeat(2 << 20));
+            sendValues(1, "other task");
+
+            waitForFailure("RecordTooLargeException");
+            waitUntil(() -> assertThat(readValues("output")).containsExactly("other task"));
+        }
+    }
+
+    @Test
+    void seriesOfShortCallsIsNotAbandoned() {
+        createTopics("short");
+        progressTimeoutMs = 2_000;
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        sendValues(0, Collections.nCopies(12, "slow").toArray(String[]::new));
+        try (RunningWorker unused = startWorker(createDeserializingJob(value -> {
+            threads.add(Thread.currentThread());
+            new CompletableFuture<>()
+                    .completeOnTimeout(value, 500, TimeUnit.MILLISECONDS)
+                    .join();
+        }))) {
+            waitUntil(() -> assertThat(readValues("output")).hasSize(12));
+            assertThat(threads).noneMatch(thread -> thread.getName().endsWith("abandoned"));
+        }
+    }
+
+    @Test
+    void skipCommitsBeforeTheNextCallHangs() {
+        createTopics("twice");
+        progressTimeoutMs = 2_000;
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        sendValues(0, "hang", "hang", "last");
+        try (RunningWorker unused = startWorker(createDeserializingJob(value -> {
+            if (value.equals("hang")) {
+                end.join();
+            }
+        }))) {
+            for (int offset = 0; offset < 2; offset++) {
+                waitForFailure("offset " + offset + ":.*an earlier call timed out");
+                runAttest(0, "recover", "skip", "--partition=0");
+            }
+            waitUntil(() -> assertThat(readValues("output")).containsExactly("last"));
+        } finally {
+            end.complete(null);
+        }
+    }
+
+    @Test
+    void factoryThatHangsIsHeldUntilItReturns() {
+        createTopics("factory");
+        progressTimeoutMs = 2_000;
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        Topic<String, String> output = Topic.of("factory-output", Serdes.String(), Serdes.String());
+        sendValues(0, "first");
+        try (RunningWorker unused = startWorker(Application.builder()
+                .addOutput(output)
+                .addInput(Topic.of("factory-input", Serdes.String(), Serdes.String()), task -> {
+                    if (task.getPartition() == 0) {
+                        end.join();
+                    }
+                    return Processors.forward(output).apply(task);
+                })
+                .build())) {
+            waitForFailure("factory-or.*an earlier call timed out");
+            sendValues(1, "other task");
+            waitUntil(() -> assertThat(readValues("output")).containsExactly("other task"));
+            end.complete(null);
+            waitUntil(() -> assertThat(readValues("output")).containsExactly("other task", "first"));
+        } finally {
+            end.complete(null);
+        }
+    }
+
+    @Test
     void abandonedCallThatReturnsHasNoEffectAndIsRetried() {
         createTopics("late");
         progressTimeoutMs = 3_000;
@@ -316,6 +397,19 @@ class FailedRecordIT {
                         hangEnd.await();
                     }
                 });
+    }
+
+    private Application createDeserializingJob(Consumer<String> onDeserialize) {
+        var values = Serdes.serdeFrom(new StringSerializer(), (topic, bytes) -> {
+            String value = new String(bytes, UTF_8);
+            onDeserialize.accept(value);
+            return value;
+        });
+        Topic<String, String> output = Topic.of(applicationId + "-output", Serdes.String(), Serdes.String());
+        return Application.builder()
+                .addOutput(output)
+                .addInput(Topic.of(applicationId + "-input", Serdes.String(), values), Processors.forward(output))
+                .build();
     }
 
     private void failIfListed(String value) {

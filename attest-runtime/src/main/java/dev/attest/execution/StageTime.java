@@ -1,0 +1,49 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the time up to which the windows behind a repartition stage may close. The sources of a stage can be any distance
+ * apart, so a timestamp counts only once an {@link InputBarrier} that followed its record has passed.
+ */
+final class StageTime {
+    private final TaskTime time;
+    private final Supplier<InputBarrier> barriers;
+    private @Nullable InputBarrier barrier;
+    private long targetTimeMs;
+    private long confirmedTimeMs;
+
+    StageTime(TaskTime time, Supplier<InputBarrier> barriers) {
+        this.time = time;
+        this.barriers = barriers;
+        time.deferStreamTime();
+    }
+
+    /** A timer must fire before the record that reaches its time, and a timed source defines which records are late. */
+    static boolean isApplicable(Application application, int taskCount) {
+        var sources = application.inputs().stream()
+                .filter(input -> !input.topic().isManaged())
+                .toList();
+        return !application.windows().isEmpty()
+                && application.timers().isEmpty()
+                && sources.size() < application.inputs().size()
+                && sources.size() * taskCount > 1
+                && sources.stream().allMatch(input -> input.mode() == InputMode.UNTIMED);
+    }
+
+    /** Returns a time to which stream time may advance. */
+    long pollTimeMs() {
+        if (barrier == null && time.getPendingTimeMs() > Math.max(confirmedTimeMs, time.getStreamTimeMs())) {
+            targetTimeMs = time.getPendingTimeMs();
+            barrier = barriers.get();
+        }
+        if (barrier != null && barrier.poll()) {
+            confirmedTimeMs = targetTimeMs;
+            barrier = null;
+        }
+        return confirmedTimeMs;
+    }
+}

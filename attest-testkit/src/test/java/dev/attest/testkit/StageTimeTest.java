@@ -1,0 +1,133 @@
+package dev.attest.testkit;
+
+import static dev.attest.testkit.Deployment.TASK_COUNT;
+import static dev.attest.testkit.Fixtures.INPUT;
+import static dev.attest.testkit.Fixtures.OUTPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputMode;
+import dev.attest.api.TimerSpec;
+import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
+import dev.attest.api.WindowedSetSpec;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+
+/** Windows behind a repartition stage count each record that reached the input on time. */
+class StageTimeTest {
+    private static final int ROUND_COUNT = 40;
+    private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final WindowSpec<String, Long> WINDOWS =
+            WindowSpec.tumbling("counts", Serdes.String(), Serdes.Long(), Duration.ofSeconds(1), Duration.ofSeconds(2));
+    private static final WindowedSetSpec<String, String> SEEN =
+            WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofSeconds(10));
+
+    private final Deployment deployment =
+            new Deployment(1, "input", "output", STAGE.resolveName(TestDriver.APPLICATION_ID));
+
+    @Test
+    void backlogOfAnOutageIsCountedAcrossCrashes() {
+        Application application = createBuilder().build();
+        deployment.deploy(application, 0);
+        deployment.killWorker(0);
+        sendRounds();
+        deployment.sendToAll("input", "end", deployment.scheduler.getEpochMs() + 10_000);
+        var lagging = deployment.cluster.getPartition(new TopicPartition("input", 1));
+        lagging.beginOutage();
+
+        deployment.deploy(application, 0);
+        deployment.deploy(application, 0);
+        lagging.endOutage();
+        deployment.settle();
+
+        assertThat(sumCounts()).isEqualTo(ROUND_COUNT * TASK_COUNT);
+    }
+
+    @Test
+    void idleTimeWaitsForRecordsOnTheirWayToTheStage() {
+        Application application =
+                createBuilder().advanceTimeWhenIdle(Duration.ofSeconds(5)).build();
+        TestDriver driver = new TestDriver(application);
+        long startMs = TestDriver.START_TIME.toEpochMilli();
+        driver.send(INPUT, "key", "a", startMs);
+        driver.processInput();
+
+        driver.crashAndRecover();
+        driver.send(INPUT, "key", "b", startMs);
+        driver.setWallClock(TestDriver.START_TIME.plusSeconds(60));
+
+        assertThat(Fixtures.readLines(driver)).containsExactly("all=2@" + (startMs + 999));
+    }
+
+    @Test
+    void idleTimeWaitsForAnotherSourceTask() {
+        Application application = createBuilder()
+                .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (key, timeMs) -> {})
+                .advanceTimeWhenIdle(Duration.ofSeconds(5))
+                .build();
+        for (int partition = 0; partition < TASK_COUNT; partition++) {
+            deployment.killWorker(0);
+            deployment.sendToAll("input", "value-" + partition, deployment.scheduler.getEpochMs());
+            var lagging = deployment.cluster.getPartition(new TopicPartition("input", partition));
+            lagging.beginOutage();
+            deployment.deploy(application, 0);
+            deployment.settle();
+            lagging.endOutage();
+            deployment.settle();
+        }
+
+        assertThat(sumCounts()).isEqualTo(TASK_COUNT * TASK_COUNT);
+    }
+
+    @Test
+    void entriesExpireWhileTheWindowsWait() {
+        TestDriver driver = new TestDriver(createBuilder().build(), TASK_COUNT);
+        IntStream.of(0, 5_000, 20_000, 25_000).forEach(timeMs -> driver.send(INPUT, "key", "a", timeMs));
+        assertThat(Fixtures.readLines(driver)).containsExactly("all=1@999", "all=1@20999");
+
+        driver.crashAndRebuild();
+        driver.send(INPUT, "key", "late", 1);
+        IntStream.of(29_000, 40_000, 45_000).forEach(timeMs -> driver.send(INPUT, "key", "a", timeMs));
+
+        assertThat(Fixtures.readLines(driver)).containsExactly("all=1@40999");
+    }
+
+    private void sendRounds() {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            deployment.sendToAll("input", "value-" + round, deployment.scheduler.getEpochMs());
+            deployment.scheduler.runFor(1_000);
+        }
+    }
+
+    private int sumCounts() {
+        return IntStream.range(0, TASK_COUNT)
+                .flatMap(partition ->
+                        deployment.readValues("output", partition).stream().mapToInt(Integer::parseInt))
+                .sum();
+    }
+
+    /** Counts the distinct records of all source tasks under one key. */
+    private static ApplicationBuilder createBuilder() {
+        return Application.builder()
+                .addStore(SEEN)
+                .addOutput(OUTPUT)
+                .addInput(
+                        INPUT,
+                        InputMode.UNTIMED,
+                        task -> record -> task.getOutput(STAGE).emit("all", record.getKey() + record.getValue()))
+                .addRepartition(STAGE, task -> record -> {
+                    if (task.getWindowedSet(SEEN).add("all", record.requireValue())) {
+                        task.getWindowStore(WINDOWS)
+                                .update("all", record.getTimestampMs(), () -> 0L, count -> count + 1);
+                    }
+                })
+                .addWindows(
+                        WINDOWS,
+                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()));
+    }
+}
