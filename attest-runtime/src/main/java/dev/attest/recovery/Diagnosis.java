@@ -13,6 +13,7 @@ public final class Diagnosis {
           set-aside --state-directory D   trust the log: move a stopped worker's contradicting copies away
           reseed --state-directory D      trust the disk: write a stopped worker's copies to the changelog
           move-input                      accept lost input: move positions to the first unread record that remains
+          complete-transaction            accept lost results: commit what remains of a torn transaction
           resume                          clear the halts, after one of the above or after restoring the log""";
 
     private Diagnosis() {}
