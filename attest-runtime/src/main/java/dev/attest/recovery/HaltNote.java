@@ -7,11 +7,11 @@ import java.util.stream.Collectors;
 
 /** What one action tells the later ones. A note is part of the halt's reason, so it ends with that halt, at every feature level. */
 enum HaltNote {
-    /** The state is not known to be that of the task's last commit. */
+    /** A reseed has begun, so readable results are compared with the state. */
     UNVERIFIED("state replaced"),
     /** A reseed is complete, so the commits name offsets of this changelog. */
     RESEEDED("reseeded"),
-    /** There is evidence of lost commits, or the topics are mirrors, which lag independently. */
+    /** Commits can have been lost, or the topics are mirrors, which lag independently. */
     DIVERGED("state and results can differ"),
     /** A position was moved after the comparison with the results, whose offsets no longer apply. */
     MOVED("input moved"),

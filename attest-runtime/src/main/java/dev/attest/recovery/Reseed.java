@@ -145,7 +145,7 @@ public final class Reseed {
                         HaltNote.updateNotes(
                                 log,
                                 partition,
-                                Set.of(isMirror ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
+                                Set.of(isMirror || !isAtLastCommit ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
                                 last != null
                                                 && progress.positions()
                                                         .equals(last.progress().positions())

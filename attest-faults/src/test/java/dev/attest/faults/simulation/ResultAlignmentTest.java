@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changelog, the output and the input end at different positions. The payments model checks every result. */
 class ResultAlignmentTest extends RecoveryTestBase {
@@ -148,9 +149,14 @@ class ResultAlignmentTest extends RecoveryTestBase {
                 .hasMessageContaining("--skip-results");
     }
 
-    @Test
-    void lostCommitsWithoutReadableResultsNeedConfirmation() {
-        loseTail(getChangelog(), 50);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostCommitsWithoutReadableResultsNeedConfirmation(boolean losesAllCommits) {
+        if (losesAllCommits) {
+            deleteChangelogRecords();
+        } else {
+            loseTail(getChangelog(), 50);
+        }
         SimulatedPartition output = environment.getPartition(OUTPUT, 0);
         output.deleteBefore(output.getOffsets().end());
         machine.setEnabled(true);
