@@ -63,6 +63,7 @@ class UnreplicatedCoordinatorIT {
     private KafkaFixture fixture;
     private Log log;
     private TransactionWriter writer;
+    private CompletableFuture<long[]> heldResult;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
@@ -160,8 +161,7 @@ class UnreplicatedCoordinatorIT {
 
     @Test
     void ownerDoesNotCommitAfterALostAbortThatHasAMarker() {
-        List<CompletableFuture<long[]>> commits = new ArrayList<>();
-        ProxyRule heldCommit = holdCommitRequest(() -> commits.add(fixture.commit(writer, "2")));
+        ProxyRule heldCommit = holdCommitRequest(() -> fixture.commit(writer, "2"));
         Log successor = fixture.openLog();
         loseDecisionAfterChangelogMarker(
                 () -> {
@@ -171,7 +171,7 @@ class UnreplicatedCoordinatorIT {
 
         heldCommit.close();
 
-        assertThatThrownBy(() -> fixture.waitFor(commits.get(0))).hasMessageContaining("is aborted at offset");
+        assertThatThrownBy(() -> fixture.waitFor(heldResult)).hasMessageContaining("is aborted at offset");
         fixture.waitFor(log.fence(sessionId));
         assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("1");
         assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1");
@@ -182,8 +182,7 @@ class UnreplicatedCoordinatorIT {
     void commitAfterUnnoticedElectionsCountsOnlyWithItsMarkers() {
         electCoordinator(1);
         electCoordinator(0);
-        List<CompletableFuture<long[]>> commits = new ArrayList<>();
-        ProxyRule heldCommit = holdCommitRequest(() -> commits.add(fixture.commit(writer, "2")));
+        ProxyRule heldCommit = holdCommitRequest(() -> fixture.commit(writer, "2"));
         TransactionDescription session = describeSession();
         int coordinatorEpoch = getResult(
                         admin.describeProducers(List.of(fixture.getOutput(0))).partitionResult(fixture.getOutput(0)))
@@ -200,7 +199,7 @@ class UnreplicatedCoordinatorIT {
 
         heldCommit.close();
 
-        assertThatThrownBy(() -> fixture.waitFor(commits.get(0))).hasMessageContaining("is aborted at offset");
+        assertThatThrownBy(() -> fixture.waitFor(heldResult)).hasMessageContaining("is aborted at offset");
     }
 
     /** The large commit leaves the writer's search offset far behind, and the other task's record shifts the sequence numbers. */
@@ -246,14 +245,14 @@ class UnreplicatedCoordinatorIT {
     }
 
     /** Returns once the commit request is held. Broker 0 leads the changelog, and broker 1 the output. */
-    private ProxyRule holdCommitRequest(Supplier<?> startCommit) {
+    private ProxyRule holdCommitRequest(Supplier<CompletableFuture<long[]>> startCommit) {
         electLeader(fixture.getOutput(0), List.of(1, 0));
         AtomicBoolean hasRecords = new AtomicBoolean();
         ProxyRule rule = proxied.proxy().addRule(ProxyRule.Action.HOLD_REQUEST, request -> {
             hasRecords.compareAndSet(false, request.isTransactional(ApiKeys.PRODUCE));
             return hasRecords.get() && request.isTransactional(ApiKeys.END_TXN);
         });
-        var unused = startCommit.get();
+        heldResult = startCommit.get();
         fixture.waitUntil(() -> rule.getMatchCount() > 0);
         return rule;
     }
