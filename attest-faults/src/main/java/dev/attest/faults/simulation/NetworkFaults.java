@@ -4,6 +4,7 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogDescription;
+import dev.attest.log.Topics;
 import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
@@ -123,12 +124,12 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
 
     /** Lets coordinators decide the next transactions both ways, so that a repair can be torn too. */
     void tearTransactions() {
-        // The evidence in a repartition topic lasts for the truncation delay.
-        if (!Collections.disjoint(
-                        environment.getTopics().managed(),
-                        environment.getTopics().outputs())
-                && environment.scenario().settings().truncationDelayMs()
-                        < Duration.ofHours(1).toMillis()) {
+        // The evidence in a repartition topic lasts for the truncation delay, and TOMBSTONE_EXPIRY lets a day pass.
+        boolean canTruncate = environment.scenario().settings().truncationDelayMs()
+                        < Duration.ofHours(1).toMillis()
+                || environment.scenario().faults().contains(Fault.TOMBSTONE_EXPIRY);
+        Topics topics = environment.getTopics();
+        if (canTruncate && !Collections.disjoint(topics.managed(), topics.outputs())) {
             return;
         }
         SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();

@@ -66,7 +66,9 @@ final class TornShares {
                     contents.equals(torn.missing()),
                     () -> "task " + task + " commits other records than those that were aborted in "
                             + torn.missing().keySet());
-            environment.recorder().note("repair of a torn transaction", "task " + task);
+            contents.keySet()
+                    .forEach(partition ->
+                            environment.recorder().note("tear repaired in " + partition.topic(), "task " + task));
             outputs = torn.outputs();
         }
         contents.keySet().removeIf(isCommitted);
