@@ -75,6 +75,16 @@ public record Definition(
         return own != null && own.kind() == store.kind() ? own.windowSeconds() : 0;
     }
 
+    boolean hasStore(StoreDefinition store) {
+        StoreDefinition own = stores.get(store.name());
+        return own != null && own.kind() == store.kind();
+    }
+
+    /** Returns whether this definition lacks a store that both {@code first} and {@code second} have. */
+    boolean lacksCommonStore(Definition first, Definition second) {
+        return first.stores.values().stream().anyMatch(store -> second.hasStore(store) && !hasStore(store));
+    }
+
     /** Returns whether the two differ at most in their windows and partitioners. */
     boolean hasSameParts(Definition other) {
         return listParts().equals(other.listParts());

@@ -230,13 +230,16 @@ final class IdentityRegistration implements AutoCloseable {
         return true;
     }
 
-    /** A window is pinned once all workers have it, unless this worker is part of a deployment that shortens it. */
+    /** A window is pinned once all workers have it, unless a deployment that shortens it has begun. */
     private SortedMap<String, StoreDefinition> listPinnedStores(Agreement agreement) {
         SortedMap<String, StoreDefinition> stores = new TreeMap<>();
         agreement.listStoredStores().forEach(store -> stores.put(store.name(), store));
         for (StoreDefinition store : own.stores().values()) {
             String name = agreement.getStoredName(store.name());
-            long commonSeconds = agreement.getRecordedDefinition().getWindowSeconds(store);
+            long commonSeconds = control.getRoster().listDefinitions().stream()
+                    .filter(definition -> definition.hasStore(store))
+                    .mapToLong(definition -> definition.getWindowSeconds(store))
+                    .reduce(agreement.getRecordedDefinition().getWindowSeconds(store), Math::min);
             stores.put(name, new StoreDefinition(name, store.kind(), Math.min(store.windowSeconds(), commonSeconds)));
         }
         return stores;

@@ -1,5 +1,7 @@
 package dev.attest.control;
 
+import dev.attest.store.StoreDefinition;
+
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
@@ -19,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>For the feature level, an absent worker counts until an operator removes it. For the definition it counts until it
  * is <i>replaced</i>: it has been absent for a while, and the present workers are at least as many as the absent ones
- * that differ. Otherwise a deployment onto new disks would never start to process.
+ * that differ. Otherwise a deployment onto new disks would never start to process. An outage looks the same, so a
+ * replacement decides nothing irreversible: it neither removes a store nor pins a window.
  */
 public final class UpgradeCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(UpgradeCoordinator.class);
@@ -42,6 +45,7 @@ public final class UpgradeCoordinator {
     private final Map<WorkerId, Long> absentSinceMs = new HashMap<>();
     private long observingSinceMs = Long.MAX_VALUE;
     private long nextDecisionMs = Long.MIN_VALUE;
+    private long nextErrorLogMs = Long.MIN_VALUE;
 
     public UpgradeCoordinator(
             Definition own,
@@ -150,12 +154,14 @@ public final class UpgradeCoordinator {
 
     private void changeDefinition(List<Member> members) {
         Agreement agreement = control.getAgreement();
-        if (agreement != null && agreement.getRecordedDefinition().equals(own)) {
-            if (control.getFeatureLevel() == FeatureLevel.LATEST) {
-                members.stream()
-                        .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS) && !hasLongerWindow(member))
-                        .forEach(reconciler::appendTombstone);
-            }
+        boolean isAgreed = agreement != null && agreement.getRecordedDefinition().equals(own);
+        if (control.getFeatureLevel() == FeatureLevel.LATEST) {
+            members.stream()
+                    .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS)
+                            && (isAgreed ? !hasLongerWindow(member) : own.equals(member.definition())))
+                    .forEach(reconciler::appendTombstone);
+        }
+        if (isAgreed) {
             return;
         }
         List<Member> differing = members.stream()
@@ -167,14 +173,43 @@ public final class UpgradeCoordinator {
         }
         if (agreement == null) {
             reconciler.append(new ControlRecord.Proposal(1, nonces.get(), own));
-        } else if (agreement.findConflict(own) == null
-                && !control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())
-                && stages.permitsChange(agreement.getRecordedDefinition(), own)) {
-            LOGGER.warn(
-                    "All workers have a new definition, which {}",
-                    own.describeChange(agreement.getRecordedDefinition()));
-            reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), own));
+            return;
         }
+        Definition agreed = agreement.getRecordedDefinition();
+        Definition next = own.withWindows(store -> hasOtherWindow(differing, store)
+                ? agreed.stores().getOrDefault(store.name(), store).windowSeconds()
+                : store.windowSeconds());
+        if (!next.equals(agreed)
+                && agreement.findConflict(own) == null
+                && !control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())
+                && permitsStoreRemoval(agreed, differing)
+                && stages.permitsChange(agreed, next)) {
+            LOGGER.warn("All workers have a new definition, which {}", next.describeChange(agreed));
+            reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), next));
+        }
+    }
+
+    private boolean permitsStoreRemoval(Definition agreed, List<Member> absentMembers) {
+        List<String> names = absentMembers.stream()
+                .filter(member -> member.definition() != null && own.lacksCommonStore(agreed, member.definition()))
+                .map(Member::getDisplayName)
+                .toList();
+        if (!names.isEmpty() && scheduling.getNowMs() >= nextErrorLogMs) {
+            nextErrorLogMs = scheduling.getNowMs() + REPLACEMENT_TIMEOUT_MS;
+            LOGGER.error(
+                    "No task runs: only the absent workers {} have all stores. {}",
+                    names,
+                    UpgradeStatus.STORE_REMOVAL_ADVICE);
+        }
+        return names.isEmpty();
+    }
+
+    private static boolean hasOtherWindow(List<Member> members, StoreDefinition store) {
+        return members.stream()
+                .map(Member::definition)
+                .anyMatch(definition -> definition != null
+                        && definition.hasStore(store)
+                        && definition.getWindowSeconds(store) != store.windowSeconds());
     }
 
     private boolean hasLongerWindow(Member member) {

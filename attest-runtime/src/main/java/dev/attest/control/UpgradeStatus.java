@@ -14,6 +14,9 @@ import java.util.function.Predicate;
  * @param pendingChanges one sentence for each reason why the level or a worker's definition has not taken effect
  */
 public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
+    static final String STORE_REMOVAL_ADVICE = "Start a worker that has the stores, or run"
+            + " 'attest upgrade remove --absent' to complete the rollback, which gives up their content";
+
     private static final int MAX_LISTED_WORKER_COUNT = 5;
 
     public static UpgradeStatus create(ControlView control) {
@@ -50,6 +53,12 @@ public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
                 .distinct()
                 .forEach(topic -> pendingChanges.add("The removal of repartition topic " + topic
                         + " also waits until it has no unread record. If no task runs: " + StageRemovalCheck.ADVICE));
+        if (agreement != null
+                && definitions.stream()
+                        .anyMatch(next -> !agreement.getDefinition().stores().values().stream().allMatch(next::hasStore))) {
+            pendingChanges.add("The removal of a store also waits for absent workers. If no task runs: "
+                    + STORE_REMOVAL_ADVICE);
+        }
         return new UpgradeStatus(control.getFeatureLevel().getNumber(), List.copyOf(pendingChanges));
     }
 

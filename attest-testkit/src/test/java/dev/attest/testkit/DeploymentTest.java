@@ -1,5 +1,7 @@
 package dev.attest.testkit;
 
+import dev.attest.control.UpgradeStatus;
+
 import static dev.attest.testkit.Deployment.TASK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -135,6 +137,66 @@ class DeploymentTest {
     }
 
     @Test
+    void outageOfTheWorkersWithAStoreDoesNotEmptyIt() {
+        deployment.deploy(FORWARDING, 0, 1, 2);
+        deployOneByOne(WITH_STORE);
+        processValue("a");
+        deployment.deploy(FORWARDING, 3);
+
+        deployment.killWorker(0);
+        deployment.killWorker(1);
+        deployment.scheduler.runFor(120_000);
+        deployment.deploy(WITH_STORE, 0, 1, 2, 3);
+        processValue("b");
+
+        assertResults("a after null", "b after a");
+    }
+
+    @Test
+    void outageDoesNotPinTheWindowOfACanary() {
+        Application shortWindow = defineDeduplication(Duration.ofHours(1));
+        deployment.deploy(shortWindow, 0, 1);
+        deployment.deploy(defineDeduplication(Duration.ofDays(7)), 1);
+
+        deployment.killWorker(0);
+        deployment.scheduler.runFor(120_000);
+        deployOneByOne(shortWindow);
+        processValue("a", 0);
+        processValue("a", 2);
+
+        assertResults("a", "a");
+    }
+
+    @Test
+    void restartWhileAWindowIsShortenedDoesNotPinItAgain() {
+        Application shortWindow = defineDeduplication(Duration.ofHours(1));
+        Application longWindow = defineDeduplication(Duration.ofDays(7));
+        deployment.deploy(longWindow, 0, 1);
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
+            Repin.unpinWindows(log);
+        }
+        deployment.deploy(shortWindow, 0);
+
+        deployment.deploy(longWindow, 1);
+        deployOneByOne(shortWindow);
+        processValue("a", 0);
+        processValue("a", 2);
+
+        assertResults("a", "a");
+    }
+
+    @Test
+    void jobWithoutStoresProcessesNoKeyThatHasMoved() {
+        deployment.deploy(FORWARDING, 0);
+        deployment.scheduler.runFor(1_000);
+
+        deployment.cluster.addPartition("input");
+        processValue("a");
+
+        assertResults();
+    }
+
+    @Test
     void partitionerOfACanaryDecidesNothingUntilItIsAgreed() {
         deployment.deploy(definePartitioner(Partitioner.MURMUR2), 0, 1);
         deployment.deploy(definePartitioner(Partitioner.ANY), 1);
@@ -167,6 +229,14 @@ class DeploymentTest {
         deployment.killWorker(2);
         deployment.deploy(FORWARDING, 3, 4);
         processValue("c");
+        deployment.settle();
+        assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
+                .anyMatch(change -> change.contains("attest upgrade remove --absent"));
+        deployment.readControl().getRoster().listMembers().stream()
+                .filter(member -> !Objects.requireNonNull(member.definition()).stores().isEmpty())
+                .forEach(member -> {
+                    var unused = deployment.operator.appendTombstone(member);
+                });
         deployment.settle();
         assertResults("a", "b after null", "c");
     }
