@@ -133,7 +133,7 @@ public final class ApplicationBuilder {
      * timestamps, it finds their timers fired, their windows closed and older entries expired. Turn it on if a result is
      * needed on time from a partition that can go idle ({@code journal/idle-timers.md}).
      *
-     * @param maxDelay the longest time from a record's timestamp to its arrival in an input, a repartition stage included
+     * @param maxDelay the longest time from a record's timestamp to its arrival in an input
      */
     public ApplicationBuilder advanceTimeWhenIdle(Duration maxDelay) {
         Arguments.checkDuration("maxDelay", maxDelay, 0);

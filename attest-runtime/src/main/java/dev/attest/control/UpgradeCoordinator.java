@@ -1,10 +1,9 @@
 package dev.attest.control;
 
-import dev.attest.store.StoreDefinition;
-
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +153,8 @@ public final class UpgradeCoordinator {
 
     private void changeDefinition(List<Member> members) {
         Agreement agreement = control.getAgreement();
-        boolean isAgreed = agreement != null && agreement.getRecordedDefinition().equals(own);
+        boolean isAgreed =
+                agreement != null && agreement.getRecordedDefinition().equals(own);
         if (control.getFeatureLevel() == FeatureLevel.LATEST) {
             members.stream()
                     .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS)

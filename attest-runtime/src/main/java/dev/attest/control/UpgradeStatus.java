@@ -55,9 +55,10 @@ public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
                         + " also waits until it has no unread record. If no task runs: " + StageRemovalCheck.ADVICE));
         if (agreement != null
                 && definitions.stream()
-                        .anyMatch(next -> !agreement.getDefinition().stores().values().stream().allMatch(next::hasStore))) {
-            pendingChanges.add("The removal of a store also waits for absent workers. If no task runs: "
-                    + STORE_REMOVAL_ADVICE);
+                        .anyMatch(next -> !agreement.getDefinition().stores().values().stream()
+                                .allMatch(next::hasStore))) {
+            pendingChanges.add(
+                    "The removal of a store also waits for absent workers. If no task runs: " + STORE_REMOVAL_ADVICE);
         }
         return new UpgradeStatus(control.getFeatureLevel().getNumber(), List.copyOf(pendingChanges));
     }

@@ -24,7 +24,8 @@ final class InputBarrier {
 
     private static final long WARNING_INTERVAL_MS = 60_000;
 
-    private final Topics topics;
+    private final List<String> sources;
+    private final List<String> stages;
     private final List<InputQueue> queues;
     private final ExecutionContext context;
     private int roundIndex;
@@ -35,7 +36,10 @@ final class InputBarrier {
     private long nextWarningMs;
 
     InputBarrier(Topics topics, List<InputQueue> queues, ExecutionContext context) {
-        this.topics = topics;
+        stages = topics.inputs().stream().filter(topics.outputs()::contains).toList();
+        sources = topics.inputs().stream()
+                .filter(topic -> !stages.contains(topic))
+                .toList();
         this.queues = queues;
         this.context = context;
         nextWarningMs = context.clock().getMonotonicMs() + WARNING_INTERVAL_MS;
@@ -43,7 +47,7 @@ final class InputBarrier {
 
     /** Returns whether the barrier has passed. */
     boolean poll() {
-        for (; roundIndex < topics.managed().size(); roundIndex++) {
+        for (; roundIndex < stages.size(); roundIndex++) {
             if (!pollRound()) {
                 return false;
             }
@@ -93,10 +97,6 @@ final class InputBarrier {
     }
 
     private List<String> listRoundTopics() {
-        return roundIndex > 0
-                ? topics.managed()
-                : topics.inputs().stream()
-                        .filter(topic -> !topics.managed().contains(topic))
-                        .toList();
+        return roundIndex > 0 || sources.isEmpty() ? stages : sources;
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the time up to which the windows behind a repartition stage may close. The sources of a stage can be any distance
  * apart, so a timestamp counts only once an {@link InputBarrier} that followed its record has passed.
  */
-final class StageTime {
+public final class StageTime {
     private final TaskTime time;
     private final Supplier<InputBarrier> barriers;
     private @Nullable InputBarrier barrier;
@@ -22,10 +22,17 @@ final class StageTime {
         time.deferStreamTime();
     }
 
+    /** Returns whether {@code input} is a repartition stage, whose topic need not be a managed one. */
+    public static boolean isStage(Application application, Application.InputBinding<?, ?> input) {
+        return application.outputs().stream()
+                .anyMatch(output ->
+                        output.topic().resolveName("").equals(input.topic().resolveName("")));
+    }
+
     /** A timer must fire before the record that reaches its time, and a timed source defines which records are late. */
     static boolean isApplicable(Application application, int taskCount) {
         var sources = application.inputs().stream()
-                .filter(input -> !input.topic().isManaged())
+                .filter(input -> !isStage(application, input))
                 .toList();
         return !application.windows().isEmpty()
                 && application.timers().isEmpty()

@@ -16,7 +16,9 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.FailurePolicy;
 import dev.attest.program.LogQueries;
+import dev.attest.program.RecordId;
 import dev.attest.runtime.Clock;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputPosition;
@@ -95,6 +97,12 @@ class StoreFailureTest {
     void failedFirstRecordGivesTheInputAPosition() {
         Execution execution = startExecution(task -> record -> {
             throw new TransientException("planned");
+        });
+        execution.setFailurePolicy(new FailurePolicy() {
+            @Override
+            public boolean isPermanent(RecordId record, Throwable cause) {
+                return false;
+            }
         });
         assertThatThrownBy(execution::processInput).hasMessageContaining("planned");
         assertThat(execution.drain().progress().positions()).containsEntry("input", new InputPosition(0, -1));

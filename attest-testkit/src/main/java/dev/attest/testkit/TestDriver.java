@@ -6,6 +6,7 @@ import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.execution.StageTime;
 import dev.attest.log.ProducerRecords;
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
@@ -191,7 +192,7 @@ public final class TestDriver {
 
     private static long selectQuietPeriodMs(Application application) {
         long stageCount = application.inputs().stream()
-                .filter(input -> input.topic().isManaged())
+                .filter(input -> StageTime.isStage(application, input))
                 .count();
         if (application.maxIdleDelay() != null) {
             return IDLE_QUIET_PERIOD_MS + stageCount * STAGE_QUIET_PERIOD_MS;

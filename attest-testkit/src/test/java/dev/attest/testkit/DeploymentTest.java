@@ -1,7 +1,5 @@
 package dev.attest.testkit;
 
-import dev.attest.control.UpgradeStatus;
-
 import static dev.attest.testkit.Deployment.TASK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +14,7 @@ import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.UpgradeStatus;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -233,7 +232,8 @@ class DeploymentTest {
         assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
                 .anyMatch(change -> change.contains("attest upgrade remove --absent"));
         deployment.readControl().getRoster().listMembers().stream()
-                .filter(member -> !Objects.requireNonNull(member.definition()).stores().isEmpty())
+                .filter(member ->
+                        !Objects.requireNonNull(member.definition()).stores().isEmpty())
                 .forEach(member -> {
                     var unused = deployment.operator.appendTombstone(member);
                 });

@@ -1,0 +1,13 @@
+# At feature level 1, a restart changed results
+
+**Found by** an independent model tester. After a restart, 100 of 100 duplicates were accepted, and a takeover gave 900 results instead of 100.
+
+**Cause.** A commit of format version 1 has no attributes, so it dropped a store's own time and the end of a replay.
+
+**Fix.** A call that would create either waits for level 2, as `UPGRADE_PENDING`.
+
+**Rejected.** Storing them as positions of invented topics, which older releases would take for inputs.
+
+**Test.** `Level1AttributesTest`.
+
+**Cost.** Such an input stands still until the upgrade from 0.1.0 is complete. A job whose only timed inputs are repartition stages does not wait, because its stream time comes from the untimed input. At level 1, a restart still sets its store's time to that of the next record or the stream time, whichever is later.
