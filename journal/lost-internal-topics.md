@@ -4,7 +4,7 @@
 
 **Cause.** `FirstStartCheck` looked only at the changelog. A foreign copy halted its own task, and the others started as new.
 
-**Fix.** Offsets in the consumer group, or any copy on the worker's disk, contradict a first start. The worker reads the control topic again, since another one can have started meanwhile, and then publishes a halt of every task before its identity record.
+**Fix.** Offsets in the consumer group, or any copy on the worker's disk, contradict a first start. The worker reads the control topic again, since another one can have started meanwhile, and then publishes a halt of every task before its identity record. `recover repin` also writes an identity record, so it too halts each task whose changelog is empty.
 
 | Option | Outcome |
 | --- | --- |

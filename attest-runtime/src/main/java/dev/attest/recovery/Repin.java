@@ -197,7 +197,10 @@ public final class Repin {
             reason = "an input was recreated and will be read from its start. Resume the task, or move its input first";
         } else if (last == null
                 && (log.getControl().getTask(partition).halt() != null
-                        || log.getSource().getOffsets(partition).start() > 0)) {
+                        || log.getSource().getOffsets(partition).start() > 0
+                        // The new identity record would bypass the workers' check of a first start.
+                        || (formerIds.isEmpty()
+                                && log.getSource().getOffsets(partition).end() == 0))) {
             reason = "the changelog has lost every commit. Reseed the task from a disk, then resume it";
         }
         if (reason == null) {

@@ -6,6 +6,7 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
@@ -50,6 +51,16 @@ class LostTopicsTest extends LoadedFleetTestBase {
         startWorker(fleet.machines().get(2));
 
         assertAllHalted("use another application.id");
+    }
+
+    @Test
+    void repinBeforeAnyStartHaltsEveryTask() {
+        environment.cluster().getGroupOffsets().clear();
+        runAction(machines.get(0), Repin::replaceIdentity);
+
+        startWorker(fleet.machines().get(2));
+
+        assertAllHalted("has lost every commit");
     }
 
     @Test
