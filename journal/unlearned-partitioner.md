@@ -10,7 +10,7 @@ Found by an independent model tester.
 
 - Each update has a key of its own. With a key per task, a retried append and compaction could reverse the order of two conflicting removals.
 - State that is older than the set enters it as a *seed*, which may empty it. The application then keeps running with the former check per task. A key that all present candidates put in its task needs no seed, because later ones only shrink the set.
-- An older release writes no seed, so nobody waits for one while such a worker counts, and level 3 needs new seeds. The level alone cannot decide whether to wait: after a lost control topic, workers start below level 3.
+- An older release writes no seed, so nobody waits for one while such a worker counts, and level 3 needs new seeds. The level alone cannot decide whether to wait: after a lost control topic, workers can start below level 3.
 - A new application writes one seed for all tasks. Otherwise its first payments would wait for the last task to start.
 - A worker that names a contradicted hash is refused at its start. After a lost control topic the seeds come later, so the tasks check the name too.
 

@@ -62,6 +62,14 @@ public final class Main {
     }
 
     static int execute(String... arguments) {
+        for (int index = 0; index < arguments.length; index++) {
+            // The JVM replaces undecodable bytes, so the argument would name another merchant or file.
+            if (arguments[index].indexOf('\uFFFD') >= 0) {
+                return reportError(new IllegalArgumentException("argument " + (index + 1)
+                        + " is not valid in the locale's encoding " + System.getProperty("native.encoding")
+                        + ". Pass UTF-8, and set LC_ALL to an installed UTF-8 locale"));
+            }
+        }
         if (arguments.length > 0 && arguments[0].equals("payments")) {
             Preloader.startIfCoreIsSpare();
             PaymentsCommand worker =

@@ -43,8 +43,24 @@ class LauncherTest {
                 .containsEntry("MaxHeapSize", Long.toString(GIB / 2));
     }
 
-    /** Runs the launcher with a JVM that sees {@code memoryBytes} of memory, prints its flags and exits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "C", "POSIX"})
+    void argumentsAreUtf8InTheDefaultLocale(String locale) throws IOException {
+        assertThat(runLauncher(
+                        GIB,
+                        Map.of("LC_ALL", locale, "LC_CTYPE", "", "LANG", "", "JAVA_OPTS", "-XshowSettings:properties")))
+                .contains("sun.jnu.encoding = UTF-8");
+    }
+
     private Map<String, String> readFlags(long memoryBytes, Map<String, String> variables) throws IOException {
+        return Pattern.compile("(\\w+) += (\\w+)")
+                .matcher(runLauncher(memoryBytes, variables))
+                .results()
+                .collect(Collectors.toMap(match -> match.group(1), match -> match.group(2), (first, second) -> first));
+    }
+
+    /** Runs the launcher with a JVM that sees {@code memoryBytes} of memory, prints its flags and exits. */
+    private String runLauncher(long memoryBytes, Map<String, String> variables) throws IOException {
         writeFile("lib/empty.jar", "");
         Path launcher = writeFile("bin/attest", Files.readString(Path.of("src/main/bin/attest")));
         Path java = writeFile(
@@ -65,10 +81,7 @@ class LauncherTest {
                         launcher.resolve("absent").toString()));
         String output = new String(builder.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(output).contains("[Global flags]");
-        return Pattern.compile("(\\w+) += (\\w+)")
-                .matcher(output)
-                .results()
-                .collect(Collectors.toMap(match -> match.group(1), match -> match.group(2), (first, second) -> first));
+        return output;
     }
 
     private Path writeFile(String name, String line) throws IOException {

@@ -23,6 +23,7 @@ class MainTest {
             check --bootstrap-server=unused --shard=1                                 | --shards
             cluster start --directory=unused --brokers=0                              | --brokers
             cluster stop --directory=absent                                           | no cluster
+            get caf\uFFFD                                                             | LC_ALL
             reset --bootstrap-server=unused                                           | --dry-run
             """)
     void namesTheCauseOfAUsageError(String commandLine, String expectedText) {

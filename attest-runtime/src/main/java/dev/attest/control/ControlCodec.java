@@ -11,10 +11,12 @@ import dev.attest.control.ControlRecord.Level;
 import dev.attest.control.ControlRecord.LevelHold;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.control.ControlRecord.PartitionerRevocation;
+import dev.attest.control.ControlRecord.PendingDeadLetter;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlRecord.Proposal;
 import dev.attest.control.ControlRecord.RecordDecision;
+import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CorruptionException;
@@ -32,6 +34,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * The bytes of control records. A key is UTF-8 text. A value is a format version byte, a type byte, and the record's
@@ -61,19 +64,21 @@ public final class ControlCodec {
     private static final int PARTITIONER_REVOCATION = 11;
     private static final int BASELINE = 34;
     private static final int CANDIDATE_UPDATE = 33;
+    private static final int PENDING_DEAD_LETTER = 44;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
     private static final int FIRST_OPTIONAL_TYPE = 32;
 
     private static final TaggedFields.Tag PLACEMENT_TARGET = TaggedFields.Tag.createOptional(1);
+    private static final TaggedFields.Tag RECORD_FINGERPRINT = TaggedFields.Tag.createOptional(1);
     private static final TaggedFields.Tag REVOKED_HASH = TaggedFields.Tag.createOptional(1);
 
     /** No release writes a higher version byte under a key outside {@link #KEY_PATTERN}. */
     private static final int MAX_RESERVED_VERSION = 7;
 
     private static final Pattern KEY_PATTERN = Pattern.compile(
-            "(v\\d+|claim|placement|halt|decision|level|member|endpoint|partitioner|candidates|definition|identity)/.*|beacon|level-hold");
+            "(v\\d+|claim|placement|halt|decision|dead-letter|level|member|endpoint|partitioner|candidates|definition|identity)/.*|beacon|level-hold");
 
     private ControlCodec() {}
 
@@ -102,6 +107,8 @@ public final class ControlCodec {
             key = "halt/" + halt.partition();
         } else if (record instanceof RecordDecision decision) {
             key = "decision/" + decision.record().partition();
+        } else if (record instanceof PendingDeadLetter request) {
+            key = "dead-letter/" + request.decision().record().partition();
         } else if (record instanceof LeaderHeartbeatRecord) {
             key = "beacon";
         } else if (record instanceof Level level) {
@@ -176,6 +183,16 @@ public final class ControlCodec {
                     .writeLong(decision.record().position())
                     .writeUuid(decision.topicId())
                     .writeEnum(decision.action());
+            if (decision.fingerprint() != RecordFingerprints.UNKNOWN) {
+                writer.writeTagged(RECORD_FINGERPRINT, field -> field.writeLong(decision.fingerprint()));
+            }
+        } else if (record instanceof PendingDeadLetter request) {
+            writer.writeLong(PENDING_DEAD_LETTER)
+                    .writeBytes(encodeValue(request.decision()))
+                    .writeLong(request.controlOffset())
+                    .writeString(request.target().topic())
+                    .writeLong(request.target().partition())
+                    .writeLong(request.targetOffset());
         } else if (record instanceof LeaderHeartbeatRecord leaderHeartbeat) {
             writer.writeLong(LEADER_HEARTBEAT).writeBytes(leaderHeartbeat.payload());
         } else if (record instanceof Level level) {
@@ -259,6 +276,7 @@ public final class ControlCodec {
             return 2;
         }
         return record instanceof RecordDecision
+                        || record instanceof PendingDeadLetter
                         || record instanceof Level
                         || record instanceof Endpoint
                         || record instanceof PartitionerRevocation
@@ -289,7 +307,10 @@ public final class ControlCodec {
     private static ControlRecord decodeUnwrapped(byte[] value) {
         WireReader reader = new WireReader("control record", value, MAX_FORMAT_VERSION);
         int type = reader.readCount();
-        if (type >= FIRST_OPTIONAL_TYPE && type != BASELINE && type != CANDIDATE_UPDATE) {
+        if (type >= FIRST_OPTIONAL_TYPE
+                && type != BASELINE
+                && type != CANDIDATE_UPDATE
+                && type != PENDING_DEAD_LETTER) {
             return new ControlRecord.Unknown(type);
         }
         ControlRecord record = switch (type) {
@@ -312,6 +333,7 @@ public final class ControlCodec {
                         new RecordId(reader.readString(), reader.readCount(), reader.readLong()),
                         reader.readUuid(),
                         reader.readEnum(RecordDecision.Action.class));
+            case PENDING_DEAD_LETTER -> readPendingDeadLetter(reader);
             case LEADER_HEARTBEAT -> new LeaderHeartbeatRecord(reader.readBytes());
             case IDENTITY ->
                 new Identity(
@@ -355,6 +377,13 @@ public final class ControlCodec {
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };
         reader.checkEnd();
+        if (record instanceof RecordDecision decision) {
+            return new RecordDecision(
+                    decision.record(),
+                    decision.topicId(),
+                    decision.action(),
+                    reader.readTagged(RECORD_FINGERPRINT, WireReader::readLong).orElse(RecordFingerprints.UNKNOWN));
+        }
         if (record instanceof Placement placement) {
             return new Placement(
                     placement.partition(),
@@ -371,6 +400,17 @@ public final class ControlCodec {
                             .orElse(Partitioner.ANY));
         }
         return record;
+    }
+
+    private static PendingDeadLetter readPendingDeadLetter(WireReader reader) {
+        if (!(decodeUnwrapped(reader.readBytes()) instanceof RecordDecision decision)) {
+            throw new CorruptionException("pending dead letter holds no record decision");
+        }
+        return new PendingDeadLetter(
+                decision,
+                reader.readLong(),
+                new TopicPartition(reader.readString(), reader.readCount()),
+                reader.readLong());
     }
 
     private static Definition readDefinition(WireReader reader) {

@@ -250,6 +250,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public ControlRecord.@Nullable PendingDeadLetter findPendingDeadLetter(int partition) {
+        return visible.findPendingDeadLetter(partition);
+    }
+
+    @Override
     public CandidateSet getCandidateSet(int epoch) {
         return visible.getCandidateSet(epoch);
     }

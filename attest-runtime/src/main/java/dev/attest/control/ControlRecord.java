@@ -1,6 +1,7 @@
 package dev.attest.control;
 
 import dev.attest.api.Partitioner;
+import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
 import dev.attest.store.FeatureLevel;
@@ -8,6 +9,7 @@ import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The value of a record on the compacted control topic. {@link ControlCodec} gives each its key. */
@@ -48,8 +50,13 @@ public sealed interface ControlRecord {
      * A decision on one record; a task's latest one counts. It needs feature level 2.
      *
      * @param topicId the ID of the record's topic, so that the decision does not apply to a recreated one
+     * @param fingerprint see {@link RecordFingerprints}
      */
-    record RecordDecision(RecordId record, UUID topicId, Action action) implements ControlRecord {
+    record RecordDecision(RecordId record, UUID topicId, Action action, long fingerprint) implements ControlRecord {
+        public RecordDecision(RecordId record, UUID topicId, Action action) {
+            this(record, topicId, action, RecordFingerprints.UNKNOWN);
+        }
+
         public enum Action {
             RETRY,
             SKIP,
@@ -58,6 +65,15 @@ public sealed interface ControlRecord {
             HOLD
         }
     }
+
+    /**
+     * An operator's request to copy a record to {@code target} once it is skipped. Workers ignore it.
+     *
+     * @param controlOffset at most the offset of {@code decision} in the control topic
+     * @param targetOffset at most the offset of the copy
+     */
+    record PendingDeadLetter(RecordDecision decision, long controlOffset, TopicPartition target, long targetOffset)
+            implements ControlRecord {}
 
     /** The coordinator's heartbeat. The placement package defines {@code payload}. */
     @SuppressWarnings("ArrayRecordComponent") // These records are never compared.

@@ -39,6 +39,7 @@ public final class ControlState implements ControlView {
     private final Set<ControlRecord.PartitionerRevocation> revocations = ConcurrentHashMap.newKeySet();
     private final Map<Integer, ControlRecord.Baseline> baselines = new ConcurrentHashMap<>();
     private final Map<Integer, CandidateSet> candidateSets = new ConcurrentHashMap<>();
+    private final Map<Integer, ControlRecord.PendingDeadLetter> pendingDeadLetters = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -189,6 +190,9 @@ public final class ControlState implements ControlView {
                     baseline.partition(),
                     baseline,
                     (previous, next) -> next.generation() >= previous.generation() ? next : previous);
+        } else if (record instanceof ControlRecord.PendingDeadLetter request) {
+            pendingDeadLetters.compute(
+                    request.decision().record().partition(), (partition, previous) -> isLive ? request : null);
         } else if (record instanceof ControlRecord.CandidateUpdate update) {
             candidateSets.put(update.epoch(), getCandidateSet(update.epoch()).withUpdate(update));
         } else if (record instanceof ControlRecord.LevelHold) {
@@ -267,6 +271,11 @@ public final class ControlState implements ControlView {
     public boolean isPartitionerRevoked(int partition, Partitioner hash) {
         return revocations.contains(new ControlRecord.PartitionerRevocation(partition, hash))
                 || revocations.contains(new ControlRecord.PartitionerRevocation(partition, Partitioner.ANY));
+    }
+
+    @Override
+    public ControlRecord.@Nullable PendingDeadLetter findPendingDeadLetter(int partition) {
+        return pendingDeadLetters.get(partition);
     }
 
     @Override

@@ -48,6 +48,10 @@ public interface ControlView {
         return CandidateSet.INITIAL;
     }
 
+    default ControlRecord.@Nullable PendingDeadLetter findPendingDeadLetter(int partition) {
+        return null;
+    }
+
     /** A hint that the next records are needed at once; see {@link ControlNotifier}. */
     default void expediteReads() {}
 

@@ -1,8 +1,11 @@
 package dev.attest.execution;
 
+import dev.attest.program.RecordId;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,8 @@ public final class DeadLetters {
     public interface Sink {
         void writeRecord(byte @Nullable [] key, byte @Nullable [] value, Headers headers);
     }
+
+    private static final String HEADER_PREFIX = "attest.error.";
 
     private final Destination destination;
     private final StagedOutputs outputs;
@@ -61,7 +66,19 @@ public final class DeadLetters {
         return headers;
     }
 
+    /** Returns whether the error headers of {@code copy} name {@code record}. */
+    public static boolean isCopyOf(ConsumerRecord<byte[], byte[]> copy, RecordId record) {
+        return hasHeader(copy, "topic", record.source())
+                && hasHeader(copy, "partition", Integer.toString(record.partition()))
+                && hasHeader(copy, "offset", Long.toString(record.position()));
+    }
+
+    private static boolean hasHeader(ConsumerRecord<byte[], byte[]> copy, String name, String value) {
+        Header header = copy.headers().lastHeader(HEADER_PREFIX + name);
+        return header != null && Arrays.equals(header.value(), value.getBytes(StandardCharsets.UTF_8));
+    }
+
     private static void addHeader(Headers headers, String name, String value) {
-        headers.add("attest.error." + name, value.getBytes(StandardCharsets.UTF_8));
+        headers.add(HEADER_PREFIX + name, value.getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class InputChecks {
     private final InputQueue queue;
     private final boolean isUntimed;
+    private final boolean isRepartitionStage;
     private final TaskTime time;
     private final LogQueries queries;
     private final CoveringRequest<Long> brokerTime;
@@ -32,6 +33,7 @@ final class InputChecks {
         this.queue = queue;
         this.time = time;
         isUntimed = binding.mode() == InputMode.UNTIMED;
+        isRepartitionStage = isRepartitionStage(application, binding);
         queries = context.queries();
         brokerTime = new CoveringRequest<>(queue, "the brokers' clock", queries::requestBrokerTimeMs);
         partitionCount = new CoveringRequest<>(
@@ -86,6 +88,17 @@ final class InputChecks {
     /** Makes the next record use the latest reading of the brokers' clock, which can correct an earlier one. */
     void resetTimestampLimit() {
         timestampLimitMs = 0;
+    }
+
+    /** Returns whether the application routes the records of {@code input} itself, whatever hash its producers use. */
+    static boolean isRepartitionStage(Application application, Application.InputBinding<?, ?> input) {
+        return application.outputs().stream()
+                .anyMatch(output -> output.topic().isManaged() == input.topic().isManaged()
+                        && output.topic().name().equals(input.topic().name()));
+    }
+
+    boolean isRepartitionStage() {
+        return isRepartitionStage;
     }
 
     CoveringRequest<Boolean> getPartitionCountConfirmation() {

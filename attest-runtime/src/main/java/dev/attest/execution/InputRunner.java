@@ -12,6 +12,7 @@ import dev.attest.program.FailurePolicy.Outcome;
 import dev.attest.program.FailurePolicy.Removal;
 import dev.attest.program.InterruptedStoreException;
 import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
 import java.util.ArrayDeque;
@@ -195,7 +196,9 @@ final class InputRunner<K, V> {
         List<Object> outcomes = new ArrayList<>(endIndex - queue.getFirstIndex());
         for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
             groupBytes += records.getValueLength(index);
-            if (removal != null && records.getOffset(index) == removedOffset) {
+            if (removal != null
+                    && records.getOffset(index) == removedOffset
+                    && RecordFingerprints.matchesRecord(removal.fingerprint(), records, index)) {
                 // No later record's call may precede the commit of the removal.
                 outcomes.add(removal);
                 break;

@@ -35,6 +35,10 @@ record QueryEvaluator(Application application, int partition, int taskCount) {
         if (check == null || taskCount == 1 || commit == null) {
             return Partitioner.ANY;
         }
+        // The evidence lacks the keys that get state after a repartition.
+        if (application.inputs().stream().anyMatch(input -> InputChecks.isRepartitionStage(application, input))) {
+            return Partitioner.ANY;
+        }
         var evidence = new PartitionerEvidence(StatePartitionCheck.ATTRIBUTE_NAME, partition, taskCount);
         if (!evidence.loadAttribute(commit.header().progress().attributes())) {
             return Partitioner.ANY;

@@ -122,6 +122,11 @@ final class StatePartitionCheck implements PartitionCheck {
         return partitionCount > 1 && (hasPartitioner() || gate.isEnforced());
     }
 
+    /** Returns whether no producer chooses the partition of the current key. A repartition stage has a hash of its own. */
+    private boolean isRoutingFixed() {
+        return partitionCount == 1 || scope.isRecordRepartitioned();
+    }
+
     /** Returns whether a hash is named, or learned from this task's keys alone. */
     private boolean hasPartitioner() {
         return configured != Partitioner.ANY && getPartitioner() != null;
@@ -130,7 +135,7 @@ final class StatePartitionCheck implements PartitionCheck {
     @Override
     public OptionalInt findExpectedPartition(byte[] key, Predicate<byte[]> hasState) {
         scope.getAccess().checkAccess();
-        if (partitionCount == 1) {
+        if (isRoutingFixed()) {
             return OptionalInt.empty();
         }
         if (isScanning() && configured == Partitioner.LEARNED) {
@@ -172,7 +177,7 @@ final class StatePartitionCheck implements PartitionCheck {
     @Override
     public void addKey(byte[] key) {
         scope.getAccess().checkAccess();
-        if (partitionCount == 1) {
+        if (isRoutingFixed()) {
             return;
         }
         gate.admitKey(key);

@@ -199,6 +199,10 @@ final class TaskScope implements TaskContext {
         time.endRecord();
     }
 
+    boolean isRecordRepartitioned() {
+        return currentInput != null && currentInput.isRepartitionStage();
+    }
+
     CoveringRequest<Boolean> getPartitionCountConfirmation() {
         return Objects.requireNonNull(currentInput, "only a processor can check a key's partition")
                 .getPartitionCountConfirmation();

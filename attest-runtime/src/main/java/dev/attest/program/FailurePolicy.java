@@ -14,8 +14,12 @@ public interface FailurePolicy {
         REJECTED
     }
 
-    /** Takes the place of a record's processing, so that no Serde, processor or handler sees it. */
-    record Removal(RecordId record, Outcome outcome, String reason) {}
+    /** Takes the place of a record's processing, so that no Serde, processor or handler sees it. An input record must match {@code fingerprint}. */
+    record Removal(RecordId record, Outcome outcome, String reason, long fingerprint) {
+        public Removal(RecordId record, Outcome outcome, String reason) {
+            this(record, outcome, reason, RecordFingerprints.UNKNOWN);
+        }
+    }
 
     /** Returns the record that must be removed without an attempt, or null. Its removal ends the slice. */
     default @Nullable Removal getRemoval() {

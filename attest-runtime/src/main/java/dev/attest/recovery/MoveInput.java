@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.log.InputGaps;
+import dev.attest.program.RecordFingerprints;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
@@ -9,6 +10,7 @@ import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +110,18 @@ public final class MoveInput {
                 : InputProbe.findFirstUnread(log, input, position);
     }
 
+    /** A decision without a fingerprint, such as one of 0.2.0, would apply to any record that gets its offset. */
+    private static void removeUnboundDecision(DamagedLog log, int partition, InputProgress from, InputProgress to) {
+        var decision = log.getControl().getTask(partition).decision();
+        if (decision == null || decision.value().fingerprint() != RecordFingerprints.UNKNOWN) {
+            return;
+        }
+        String topic = decision.value().record().source();
+        if (!Objects.equals(from.positions().get(topic), to.positions().get(topic))) {
+            log.readBack(log.getControlWriter().appendTombstone(decision.value()));
+        }
+    }
+
     /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. {@code preparation} precedes the commit. */
     static void commitProgress(
             DamagedLog log, int partition, CommitHeader last, InputProgress progress, Runnable preparation) {
@@ -131,6 +145,7 @@ public final class MoveInput {
                         + replays + (acceptsGaps ? ", and skip the records that compaction has removed" : ""),
                 () -> {
                     preparation.run();
+                    removeUnboundDecision(log, partition, last.progress(), progress);
                     try (OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
                         session.commit(List.of(session.createChain(last).createProgressCommit(progress)));

@@ -2,6 +2,7 @@ package dev.attest.task;
 
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.Logged;
+import dev.attest.control.UsedDecision;
 import dev.attest.log.LogDescription;
 import dev.attest.program.CallTimeoutException;
 import dev.attest.program.Execution;
@@ -10,12 +11,9 @@ import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.InputProgress;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +27,14 @@ final class FailedRecords implements FailurePolicy {
     private static final long RETRY_TIMEOUT_MS = 5_000;
     private static final long MIN_BACKOFF_MS = 50;
     private static final long MAX_BACKOFF_MS = 60_000;
-    private static final String SIGNATURES_ATTRIBUTE = "dead-lettered";
-    private static final int MAX_COMMITTED_SIGNATURE_COUNT = 16;
 
     private final int partition;
     private final WorkerContext context;
 
-    /** When each signature last was dead-lettered. While it recurs, its records are not retried. */
-    private final Map<String, Long> permanentSignatures = new TreeMap<>();
-
+    private final FailureSignatures signatures;
     private @Nullable ProcessingException failure;
     private @Nullable Logged<RecordDecision> decision;
+    private @Nullable UsedDecision usedDecision;
     private @Nullable Removal removal;
     private @Nullable RecordId heldRecord;
     private @Nullable CallTimeoutException timeout;
@@ -55,18 +50,19 @@ final class FailedRecords implements FailurePolicy {
     FailedRecords(int partition, WorkerContext context) {
         this.partition = partition;
         this.context = context;
+        signatures = new FailureSignatures(context.clock());
     }
 
     /** Precedes each execution, which starts from {@code progress}. */
     void prepareExecution(InputProgress progress) {
-        String signatures = progress.attributes().get(SIGNATURES_ATTRIBUTE);
-        if (signatures != null) {
-            Stream.of(signatures.split(",", -1))
-                    .forEach(signature -> permanentSignatures.putIfAbsent(
-                            signature, context.clock().getMonotonicMs()));
-        }
+        signatures.loadAttribute(progress.attributes().get(FailureSignatures.ATTRIBUTE_NAME));
+        usedDecision = UsedDecision.findInProgress(progress, partition);
         decision = context.ownership().control().getTask(partition).decision();
-        RecordDecision decided = decision != null && isForCurrentTopic(decision.value()) ? decision.value() : null;
+        RecordDecision decided = decision != null
+                        && isForCurrentTopic(decision.value())
+                        && (usedDecision == null || !usedDecision.matchesDecision(decision))
+                ? decision.value()
+                : null;
         removal = decided == null ? null : toRemoval(decided);
         heldRecord = decided != null && decided.action() == RecordDecision.Action.HOLD ? decided.record() : null;
         timeout = null;
@@ -81,23 +77,29 @@ final class FailedRecords implements FailurePolicy {
         nextAttemptMs = Long.MIN_VALUE;
     }
 
-    /** Returns {@code progress} with the recurring signatures, so that the next owner does not retry their records. */
+    /** Returns {@code progress} with the recurring signatures and the used decision, for the next owner. */
     InputProgress saveSignatures(InputProgress progress) {
-        if (permanentSignatures.isEmpty() && !progress.attributes().containsKey(SIGNATURES_ATTRIBUTE)) {
+        return withAttribute(
+                withAttribute(progress, FailureSignatures.ATTRIBUTE_NAME, signatures.formatAttribute()),
+                UsedDecision.ATTRIBUTE_NAME,
+                usedDecision == null ? null : usedDecision.formatAttribute());
+    }
+
+    private static InputProgress withAttribute(InputProgress progress, String name, @Nullable String value) {
+        if (Objects.equals(value, progress.attributes().get(name))) {
             return progress;
         }
-        removeExpiredSignatures();
-        String signatures = permanentSignatures.keySet().stream()
-                .limit(MAX_COMMITTED_SIGNATURE_COUNT)
-                .collect(Collectors.joining(","));
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
-        attributes.compute(SIGNATURES_ATTRIBUTE, (name, previous) -> signatures.isEmpty() ? null : signatures);
+        attributes.compute(name, (unused, previous) -> value);
         return progress.withAttributes(attributes);
     }
 
-    private void removeExpiredSignatures() {
-        long nowMs = context.clock().getMonotonicMs();
-        permanentSignatures.values().removeIf(lastMs -> nowMs - lastMs > MAX_BACKOFF_MS);
+    /** Ends {@link #removal}, so that it applies to no later record or timer with the same ID. */
+    private void finishRemoval(boolean isRemoved) {
+        if (decision != null && Objects.equals(removal, toRemoval(decision.value()))) {
+            usedDecision = UsedDecision.create(decision, isRemoved);
+        }
+        removal = null;
     }
 
     private boolean isForCurrentTopic(RecordDecision decided) {
@@ -109,8 +111,11 @@ final class FailedRecords implements FailurePolicy {
     private static @Nullable Removal toRemoval(RecordDecision decided) {
         return switch (decided.action()) {
             case RETRY, HOLD -> null;
-            case SKIP -> new Removal(decided.record(), Outcome.SKIPPED, "skipped by an operator");
-            case DEAD_LETTER -> new Removal(decided.record(), Outcome.DEAD_LETTERED, "dead-lettered by an operator");
+            case SKIP ->
+                new Removal(decided.record(), Outcome.SKIPPED, "skipped by an operator", decided.fingerprint());
+            case DEAD_LETTER ->
+                new Removal(
+                        decided.record(), Outcome.DEAD_LETTERED, "dead-lettered by an operator", decided.fingerprint());
         };
     }
 
@@ -170,8 +175,14 @@ final class FailedRecords implements FailurePolicy {
         return !wasLastAttempt && !latest.isStoreInterrupted();
     }
 
-    /** Forgets the failure if {@code execution}, whose latest slice has not failed, is past it. */
+    /** Forgets the failure and the removal if {@code execution}, whose latest slice has not failed, is past them. */
     void checkRecovery(Execution execution, boolean hasWorked) {
+        // A timer counts as passed while earlier ones are due, so the execution must be idle.
+        if (removal != null
+                && (removal.record().isInputRecord() || (!hasWorked && execution.isCaughtUp()))
+                && execution.hasPassed(removal.record())) {
+            finishRemoval(/* isRemoved= */ false);
+        }
         if (failure != null
                 && (failure.getRecord() == null
                         ? hasWorked || execution.isCaughtUp()
@@ -197,19 +208,20 @@ final class FailedRecords implements FailurePolicy {
         if (FailureClassifier.isRetriable(cause)) {
             return false;
         }
-        long nowMs = context.clock().getMonotonicMs();
-        removeExpiredSignatures();
         String signature = FailureClassifier.computeSignature(cause);
-        boolean isPermanent = permanentSignatures.containsKey(signature) || hasTimedOut(record);
+        boolean isPermanent = signatures.containsSignature(signature) || hasTimedOut(record);
         if (isPermanent) {
-            permanentSignatures.put(signature, nowMs);
+            signatures.addSignature(signature);
         }
         return isPermanent;
     }
 
     @Override
     public void onRemoved(Removal removed) {
-        isRemovalUncommitted |= removed.equals(removal);
+        if (removed.equals(removal)) {
+            isRemovalUncommitted = true;
+            finishRemoval(/* isRemoved= */ true);
+        }
         LOGGER.warn("Task {}: {}: {}: {}", partition, removed.outcome(), removed.record(), removed.reason());
         context.listener().onRecordRemoved(removed);
     }

@@ -26,7 +26,8 @@ final class FailureClassifier {
     /** A chain of causes can be circular. */
     private static final int MAX_CAUSE_COUNT = 32;
 
-    private static final int SIGNATURE_FRAME_COUNT = 3;
+    /** The caller of all user code whose failure can be dead-lettered. */
+    private static final String CALLER_CLASS_NAME = "dev.attest.execution.InputRunner";
 
     private FailureClassifier() {}
 
@@ -36,17 +37,19 @@ final class FailureClassifier {
                 .anyMatch(type -> RETRIABLE_TYPES.contains(type.getName()));
     }
 
-    /** Returns a hash that is equal for failures of one type from one statement, whatever their messages and processes. */
+    /** Returns a hash that is equal for failures of one type from one call stack, whatever their messages and processes. */
     static String computeSignature(Throwable failure) {
-        Throwable root = streamCauses(failure).reduce(failure, (outer, inner) -> inner);
-        HashStream64 hash =
-                Hashing.xxh3_64().hashStream().putString(root.getClass().getName());
-        if (!(root instanceof StackOverflowError)) {
-            Arrays.stream(root.getStackTrace())
-                    .limit(SIGNATURE_FRAME_COUNT)
-                    .forEach(frame -> hash.putString(frame.getClassName())
-                            .putString(frame.getMethodName())
-                            .putInt(frame.getLineNumber()));
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        for (Throwable cause : streamCauses(failure).toList()) {
+            hash.putString(cause.getClass().getName());
+            if (!(cause instanceof StackOverflowError)) {
+                Arrays.stream(cause.getStackTrace())
+                        .takeWhile(frame -> !frame.getClassName().equals(CALLER_CLASS_NAME))
+                        .distinct()
+                        .forEach(frame -> hash.putString(frame.getClassName())
+                                .putString(frame.getMethodName())
+                                .putInt(frame.getLineNumber()));
+            }
         }
         return Long.toHexString(hash.getAsLong());
     }

@@ -51,7 +51,11 @@ final class Halt {
         }
         TaskControl control = view.getTask(partition);
         return switch (fault.kind()) {
-            case LOG_DAMAGE, PUBLISHED -> findSharedCause(control, context) == null;
+            case LOG_DAMAGE, PUBLISHED -> {
+                // After the recovery, another record can have the offset of the failed one.
+                failures.forgetFailure();
+                yield findSharedCause(control, context) == null;
+            }
             case PROCESSOR ->
                 !control.isOwner(context.ownership().worker())
                         || failures.hasNewDecision()

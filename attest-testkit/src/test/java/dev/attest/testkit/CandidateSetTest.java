@@ -14,13 +14,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.KeyValueSpec;
 import dev.attest.api.PartitionCheck;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
+import dev.attest.api.QuerySpec;
 import dev.attest.api.TaskContext;
+import dev.attest.api.Topic;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.UpgradeStatus;
+import dev.attest.execution.ApplicationProgram;
 import dev.attest.runtime.Stall;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.CopyReport;
@@ -31,6 +35,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -161,6 +166,52 @@ class CandidateSetTest {
         deployment.deploy(defineChecked(MURMUR2), 0);
         assertThat(deployment.readValues(OUTPUT.name(), 1)).containsExactly("rejected");
         assertThat(deployment.readValues(OUTPUT.name(), 2)).containsExactly(newKey);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void repartitionedKeysAreNeitherMisroutedNorHiddenFromQueries(boolean doesStageCallCheck) {
+        var stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        var stageStore = KeyValueSpec.of("staged", Serdes.String(), Serdes.String());
+        Application application = createBuilder()
+                .addStore(stageStore)
+                .checkPartitioning(LEARNED, TABLE, key -> key.getBytes(UTF_8))
+                .addQuery(new QuerySpec<>(
+                        "staged",
+                        Serdes.String(),
+                        Serdes.String(),
+                        (state, key) -> state.getKeyValueStore(stageStore).get(key)))
+                .addInput(INPUT, task -> record -> {
+                    task.getPartitionCheck().addKey(record.requireKey().getBytes(UTF_8));
+                    task.getOutput(stage).emit(record.getKey(), "state");
+                })
+                .addRepartition(stage, task -> record -> {
+                    if (doesStageCallCheck) {
+                        byte[] key = record.requireKey().getBytes(UTF_8);
+                        assertThat(task.getPartitionCheck().findExpectedPartition(key, unused -> false))
+                                .isEmpty();
+                        task.getPartitionCheck().addKey(key);
+                    }
+                    task.getKeyValueStore(stageStore).put(record.requireKey(), record.getValue());
+                })
+                .build();
+        deployment.cluster.createTopic(stage.resolveName(TestDriver.APPLICATION_ID), TASK_COUNT, 1 << 20);
+        Stream.concat(Stream.of(KEY), IntStream.range(0, 200).mapToObj(Integer::toString))
+                .forEach(key -> sendKey(key, CRC32.selectPartition(key.getBytes(UTF_8), TASK_COUNT)));
+        deployment.deploy(application, 0);
+
+        var program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
+        var answer = deployment
+                .getWorker(0)
+                .readCommitted(
+                        0,
+                        (state, commit) ->
+                                program.answerQuery("staged", KEY.getBytes(UTF_8), 0, TASK_COUNT, state, commit));
+        deployment.settle();
+        assertThat(answer.join().value()).asString(UTF_8).isEqualTo("state");
+        assertThat(answer.join().partitioner())
+                .as("the hash by which later queries skip this task")
+                .isEqualTo(ANY);
     }
 
     /** Leaves what 'attest recover repin' writes to an empty control topic. */

@@ -128,6 +128,27 @@ class FailedRecordTest {
         assertThat(attemptCount).hasValue(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failureIsRetriedIfItsStatementDiffersOrLastFailedOverAMinuteAgo(boolean isSameStatement) {
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(INPUT, task -> record -> {
+                    boolean isFailing = record.requireKey().equals("valid") && attemptCount.incrementAndGet() <= 3;
+                    long amount = Long.parseLong(isFailing && isSameStatement ? "busy" : record.requireValue());
+                    long rate = Long.parseLong(isFailing ? "busy" : "2");
+                    task.getOutput(OUTPUT).emit(record.getKey(), Long.toString(amount * rate));
+                })
+                .build());
+        driver.send(INPUT, "invalid", "text", 0);
+        assertThat(driver.readOutput(DEAD_LETTERS)).hasSize(1);
+        if (isSameStatement) {
+            driver.setWallClock(TestDriver.START_TIME.plusSeconds(75));
+            driver.crashAndRecover();
+        }
+        driver.send(INPUT, "valid", "4", 0);
+        assertThat(readLines(driver)).containsExactly("valid=8@0");
+    }
+
     @Test
     void impossibleAllocationHaltsOnlyItsTask() {
         TestDriver driver = sendBadRecords(task -> attemptCount.addAndGet(new long[Integer.MAX_VALUE].length));

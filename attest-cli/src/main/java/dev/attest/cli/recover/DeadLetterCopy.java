@@ -2,57 +2,42 @@ package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.config.KafkaScope;
+import dev.attest.control.ControlRecord.PendingDeadLetter;
 import dev.attest.execution.DeadLetters;
-import dev.attest.log.Cursor;
-import dev.attest.log.Log;
-import dev.attest.log.LogReader;
-import dev.attest.log.Topics;
-import dev.attest.program.RecordId;
+import dev.attest.log.FetchedRecords;
 import dev.attest.runtime.BlockingScheduling;
-import dev.attest.store.InputPosition;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Copies a record to a topic that the application does not write, so that it can then be skipped. */
+/** Copies a skipped record to a topic that the application does not write. */
 final class DeadLetterCopy {
     private DeadLetterCopy() {}
 
-    /** Returns once all in-sync replicas have the copy. */
-    static void copyRecord(ConnectionOptions connection, Log log, RecordId record, String topic) {
-        if (topic.equals(record.source())
-                || Topics.createInternal(connection.createConfig().getApplicationId())
-                        .listAll()
-                        .contains(topic)) {
-            throw new IllegalArgumentException(
-                    "--dead-letter-topic " + topic + " is a topic that the application reads");
-        }
-        if (log.describeTopics(List.of(topic)).join().topics().isEmpty()) {
-            throw new IllegalArgumentException("--dead-letter-topic " + topic + " does not exist");
-        }
-        Cursor.Batch batch = readBatch(log, record);
-        ConsumerRecord<byte[], byte[]> source = batch.records().get(0);
-        if (source.offset() != record.position()) {
-            throw new IllegalArgumentException(record + " is not a committed record");
-        }
+    /** Returns once all in-sync replicas have the copy of the first of {@code records}. */
+    static void copyRecord(ConnectionOptions connection, FetchedRecords records, TopicPartition target) {
+        ConsumerRecord<byte[], byte[]> source = records.get(0);
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.PRODUCER);
         settings.put("acks", "all");
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             DeadLetters.writeCopy(
                     source,
-                    batch.records().getDefect(),
+                    records.getDefect(),
                     "dead-lettered by an operator",
                     (key, value, headers) -> sendRecord(
                             producer,
                             new ProducerRecord<>(
-                                    topic,
-                                    null,
+                                    target.topic(),
+                                    target.partition(),
                                     source.timestamp() < 0 ? null : source.timestamp(),
                                     key,
                                     value,
@@ -60,20 +45,33 @@ final class DeadLetterCopy {
         }
     }
 
-    private static Cursor.Batch readBatch(Log log, RecordId record) {
-        BlockingScheduling scheduling = new BlockingScheduling();
-        List<Cursor.Batch> batches = new ArrayList<>();
-        try (LogReader reader = log.openReader(LogReader.Purpose.INPUT);
-                Cursor cursor = reader.openCursor(
-                        new TopicPartition(record.source(), record.partition()),
-                        new InputPosition(record.position(), -1),
-                        scheduling::wake)) {
-            scheduling.waitUntil(record.toString(), () -> {
-                Cursor.Batch batch = cursor.poll();
-                return batch != null && !batch.records().isEmpty() && batches.add(batch);
+    /** Returns whether an interrupted command has written the copy of {@code request}. */
+    static boolean hasCopy(ConnectionOptions connection, PendingDeadLetter request) {
+        Map<String, Object> settings = connection.getClientProperties(KafkaScope.CONSUMER);
+        // Another producer's open transaction must not hide the copy.
+        settings.putAll(Map.of(
+                "isolation.level",
+                "read_uncommitted",
+                "auto.offset.reset",
+                "earliest",
+                "allow.auto.create.topics",
+                false));
+        TopicPartition target = request.target();
+        AtomicBoolean isFound = new AtomicBoolean();
+        try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            consumer.assign(List.of(target));
+            consumer.seek(target, request.targetOffset());
+            long endOffset = consumer.endOffsets(List.of(target)).getOrDefault(target, 0L);
+            new BlockingScheduling().waitUntil("the end of " + target, () -> {
+                for (ConsumerRecord<byte[], byte[]> copy : consumer.poll(Duration.ofMillis(100))) {
+                    if (DeadLetters.isCopyOf(copy, request.decision().record())) {
+                        isFound.set(true);
+                    }
+                }
+                return isFound.get() || consumer.position(target) >= endOffset;
             });
         }
-        return batches.get(0);
+        return isFound.get();
     }
 
     private static void sendRecord(KafkaProducer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record) {

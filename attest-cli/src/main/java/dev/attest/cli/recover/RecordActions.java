@@ -1,29 +1,32 @@
 package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.recover.PendingDeadLetters.Outcome;
+import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.cli.status.StatusView;
 import dev.attest.cli.status.TaskRow;
 import dev.attest.config.AttestConfig;
+import dev.attest.control.ControlRecord.PendingDeadLetter;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlRecord.RecordDecision.Action;
+import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
 import dev.attest.log.Log;
-import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
-import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Stall;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
-import org.apache.kafka.common.TopicPartition;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Retries, skips or dead-letters the records that block tasks. The workers carry the decision out. */
@@ -31,7 +34,6 @@ final class RecordActions implements AutoCloseable {
     static final List<String> NAMES = List.of("retry", "skip", "dead-letter");
 
     private static final long OUTCOME_TIMEOUT_MS = 15_000;
-    private static final UUID NO_TOPIC = new UUID(0, 0);
 
     private final ConnectionOptions connection;
     private final AttestConfig config;
@@ -47,7 +49,7 @@ final class RecordActions implements AutoCloseable {
         log = KafkaLog.connect(config, config.getApplicationId());
     }
 
-    /** Prints the records that block tasks, and returns whether there is one. */
+    /** Prints the records that block tasks or await their copy, and returns whether there is one. */
     boolean printFailures() {
         Optional<StatusView> current;
         try {
@@ -64,10 +66,25 @@ final class RecordActions implements AutoCloseable {
         if (!blocked.isEmpty()) {
             System.out.println("Options for a failed record: retry, skip --partition N, or dead-letter --partition N.");
         }
-        return !blocked.isEmpty();
+        boolean hasPendingCopy = current.isPresent() && printPendingCopies(current.get());
+        return hasPendingCopy || !blocked.isEmpty();
     }
 
-    /** Returns false if a task is still blocked by its record afterwards. */
+    private boolean printPendingCopies(StatusView status) {
+        ControlView control = readControl();
+        List<String> lines = status.tasks().stream()
+                .flatMap(task -> Stream.ofNullable(control.findPendingDeadLetter(task.partition())))
+                .map(PendingDeadLetters::describeRequest)
+                .toList();
+        lines.forEach(System.out::println);
+        return !lines.isEmpty();
+    }
+
+    private ControlView readControl() {
+        return new ControlSnapshot(log, Topics.createInternal(config.getApplicationId())).getView();
+    }
+
+    /** Returns false if a task is still blocked by its record afterwards, or a record was not copied. */
     boolean applyAction(
             String name, List<Integer> partitions, @Nullable RecordId named, @Nullable String deadLetterTopic) {
         Action action = Action.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
@@ -79,73 +96,101 @@ final class RecordActions implements AutoCloseable {
         if (action != Action.RETRY && partitions.isEmpty()) {
             throw new IllegalArgumentException(name + " needs --partition");
         }
+        var writer = new ControlWriter(
+                log, Topics.createInternal(config.getApplicationId()).getControl());
+        var inputs = new InputRecords(log, config.getApplicationId());
+        var copies = new PendingDeadLetters(connection, inputs, readControl(), writer);
         List<RecordDecision> decisions = new ArrayList<>();
-        for (RecordId record : selectRecords(status, partitions, named)) {
-            if (action == Action.DEAD_LETTER && !record.isInputRecord()) {
-                throw new IllegalArgumentException(
-                        record + " is a timer or a window, which can only be retried or skipped");
-            }
-            decisions.add(new RecordDecision(
-                    record,
-                    record.isInputRecord() ? readTopicId(record) : NO_TOPIC,
-                    deadLetterTopic == null ? action : Action.SKIP));
+        if (deadLetterTopic != null) {
+            var unused = copies.checkTopic(deadLetterTopic);
+        }
+        for (int partition : partitions.isEmpty() ? listBlockedPartitions(status) : partitions) {
+            PendingDeadLetter pending = deadLetterTopic == null ? null : copies.findRequest(partition);
+            // A repeated command completes the interrupted one, and leaves the task's next failed record alone.
+            decisions.add(
+                    pending != null
+                                    && (named == null
+                                            || named.equals(pending.decision().record()))
+                            ? pending.decision()
+                            : createDecision(inputs, selectRecord(status, partition, named), action, deadLetterTopic));
         }
         for (RecordDecision decision : decisions) {
             if (!isDryRun) {
-                if (deadLetterTopic != null) {
-                    DeadLetterCopy.copyRecord(connection, log, decision.record(), deadLetterTopic);
+                PendingDeadLetter pending = copies.findRequest(decision.record().partition());
+                if (pending != null
+                        && action != Action.RETRY
+                        && !pending.decision().equals(decision)) {
+                    // A commit shows only the task's last skip.
+                    var unused = copies.completeRequest(pending);
                 }
-                new ControlWriter(
-                                log,
-                                Topics.createInternal(config.getApplicationId()).getControl())
-                        .append(decision)
-                        .join();
+                if (deadLetterTopic != null) {
+                    copies.addRequest(decision, deadLetterTopic);
+                }
+                if (pending == null
+                        || !InputRecords.hasPassed(
+                                inputs.readProgress(decision.record().partition()), decision)) {
+                    writer.append(decision).join();
+                }
             }
             System.out.println((isDryRun ? "Would " : "Requested: ") + name + " " + decision.record() + ".");
         }
-        return isDryRun
-                || waitForOutcome(decisions.stream().map(RecordDecision::record).toList());
+        List<RecordId> records = decisions.stream().map(RecordDecision::record).toList();
+        return isDryRun || (deadLetterTopic == null ? waitForOutcome(records) : waitForCopies(copies, partitions));
     }
 
-    private static List<RecordId> selectRecords(StatusView status, List<Integer> partitions, @Nullable RecordId named) {
-        if (partitions.isEmpty()) {
-            return status.tasks().stream()
-                    .flatMap(task -> findBlockingRecord(task).stream())
-                    .toList();
+    private static RecordDecision createDecision(
+            InputRecords inputs, RecordId record, Action action, @Nullable String deadLetterTopic) {
+        if (action == Action.DEAD_LETTER && !record.isInputRecord()) {
+            throw new IllegalArgumentException(
+                    record + " is a timer or a window, which can only be retried or skipped");
         }
-        List<RecordId> records = new ArrayList<>();
+        RecordDecision decision = inputs.createDecision(record, deadLetterTopic == null ? action : Action.SKIP);
+        if (action != Action.RETRY && InputRecords.hasPassed(inputs.readProgress(record.partition()), decision)) {
+            throw new IllegalArgumentException(record + " was already processed");
+        }
+        return decision;
+    }
+
+    private static boolean waitForCopies(PendingDeadLetters copies, List<Integer> partitions) {
+        BlockingScheduling scheduling = new BlockingScheduling();
+        long deadlineMs = scheduling.getNowMs() + OUTCOME_TIMEOUT_MS;
+        Map<Integer, Outcome> outcomes = new HashMap<>();
         for (int partition : partitions) {
-            if (partition < 0 || partition >= status.tasks().size()) {
-                throw new IllegalArgumentException("--partition is " + partition + "; expected 0 to "
-                        + (status.tasks().size() - 1));
+            PendingDeadLetter request = copies.findRequest(partition);
+            if (request != null) {
+                scheduling.waitUntil("the skip of " + request.decision().record(), () -> {
+                    outcomes.put(partition, copies.completeRequest(request));
+                    return outcomes.get(partition) != Outcome.WAITING || scheduling.hasReached(deadlineMs);
+                });
+                if (outcomes.get(partition) == Outcome.WAITING) {
+                    System.out.println(PendingDeadLetters.describeRequest(request));
+                }
             }
-            TaskRow task = status.tasks().get(partition);
-            // A record that ends its process leaves no worker to name it.
-            RecordId record = findBlockingRecord(task)
-                    .or(() -> Optional.ofNullable(task.stall() == null ? null : named))
-                    .orElseThrow(() -> new IllegalArgumentException("task " + partition + " reports no failed record"));
-            if (named != null && !named.equals(record)) {
-                throw new IllegalArgumentException(
-                        "task " + partition + " is blocked by " + record + ", not by " + named);
-            }
-            records.add(record);
         }
-        return records;
+        return outcomes.values().stream().allMatch(Outcome.COPIED::equals);
     }
 
-    private UUID readTopicId(RecordId record) {
-        LogDescription.Topic topic =
-                log.describeTopics(List.of(record.source())).join().topics().get(record.source());
-        if (topic == null) {
-            throw new IllegalArgumentException("topic " + record.source() + " does not exist");
+    private static List<Integer> listBlockedPartitions(StatusView status) {
+        return status.tasks().stream()
+                .filter(task -> findBlockingRecord(task).isPresent())
+                .map(TaskRow::partition)
+                .toList();
+    }
+
+    private static RecordId selectRecord(StatusView status, int partition, @Nullable RecordId named) {
+        if (partition < 0 || partition >= status.tasks().size()) {
+            throw new IllegalArgumentException("--partition is " + partition + "; expected 0 to "
+                    + (status.tasks().size() - 1));
         }
-        OffsetRange range = log.getOffsets(new TopicPartition(record.source(), record.partition()))
-                .join();
-        if (record.position() < range.start() || record.position() >= range.end()) {
-            throw new IllegalArgumentException(record + " does not exist: the partition starts at offset "
-                    + range.start() + " and ends before " + range.end());
+        TaskRow task = status.tasks().get(partition);
+        // A record that ends its process leaves no worker to name it.
+        RecordId record = findBlockingRecord(task)
+                .or(() -> Optional.ofNullable(task.stall() == null ? null : named))
+                .orElseThrow(() -> new IllegalArgumentException("task " + partition + " reports no failed record"));
+        if (named != null && !named.equals(record)) {
+            throw new IllegalArgumentException("task " + partition + " is blocked by " + record + ", not by " + named);
         }
-        return topic.id();
+        return record;
     }
 
     private boolean waitForOutcome(List<RecordId> records) {

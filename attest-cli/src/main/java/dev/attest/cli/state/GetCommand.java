@@ -1,6 +1,7 @@
 package dev.attest.cli.state;
 
 import dev.attest.api.CommittedState;
+import dev.attest.api.Partitioner;
 import dev.attest.api.QueryResult;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
@@ -9,20 +10,27 @@ import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.cli.TotalsJson;
 import dev.attest.config.AttestConfig;
+import dev.attest.control.Agreement;
+import dev.attest.control.CandidateSet;
+import dev.attest.control.ControlView;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.engine.KeyValueReplay;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
-import org.apache.kafka.common.utils.Utils;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +40,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "get",
         description =
-                "Prints one merchant's committed totals as JSON, from the changelog or from a worker. Exits with 1 if it has none.")
+                "Prints one merchant's committed totals as JSON, from the changelog or from a worker. Exits with 1 if it has none, or totals in several partitions.")
 public final class GetCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -40,11 +48,11 @@ public final class GetCommand implements Callable<Integer> {
     @Option(
             names = "--partition",
             paramLabel = "N",
-            description = "The merchant's input partition. Default: that of the Java producer's default partitioner.")
+            description = "The merchant's input partition. Default: each one that can have the merchant.")
     @Nullable
     Integer givenPartition;
 
-    @Option(names = "--search", description = "Tries every partition, for merchants that another partitioner placed.")
+    @Option(names = "--search", description = "Reads every partition, whatever the application's partitioner.")
     boolean isSearch;
 
     @Option(
@@ -70,44 +78,70 @@ public final class GetCommand implements Callable<Integer> {
                 KafkaLog.connect(config, config.getApplicationId()),
                 config.getApplicationId(),
                 BlockingScheduling::new)) {
-            int partitionCount = source.getPartitionCount();
-            int firstPartition = choosePartition(partitionCount);
-            for (int step = 0; step < (isSearch ? partitionCount : 1); step++) {
-                int partition = (firstPartition + step) % partitionCount;
+            List<Integer> partitions = listPartitions(source, program.getTopics());
+            List<QueryResult<SortedMap<String, Total>>> results = new ArrayList<>();
+            for (int partition : partitions) {
                 KeyValueReplay replay = replayTotals(source, partition);
                 CommittedState state = program.openCommittedState(replay, replay.getLastCommit());
                 SortedMap<String, Total> totals = Payments.readTotals(state, merchant);
                 if (!totals.isEmpty()) {
-                    System.out.println(TotalsJson.formatTotals(
-                            merchant,
-                            new QueryResult<>(partition, state.getCommitSequence(), state.getInputOffsets(), totals)));
-                    return Main.SUCCESS;
+                    results.add(
+                            new QueryResult<>(partition, state.getCommitSequence(), state.getInputOffsets(), totals));
                 }
             }
-            throw new IllegalStateException("merchant " + merchant + " has no accepted payment in "
-                    + (isSearch
-                            ? "any partition"
-                            : "partition " + firstPartition
-                                    + "; if another partitioner placed it, use --partition or --search"));
+            if (results.isEmpty()) {
+                throw new IllegalStateException("merchant " + merchant + " has no accepted payment in "
+                        + (isSearch || givenPartition == null ? "any partition" : "partition " + givenPartition));
+            }
+            if (results.size() > 1) {
+                throw new IllegalStateException("merchant " + merchant + " has separate totals in partitions "
+                        + results.stream().map(QueryResult::partition).toList() + "; name one with --partition");
+            }
+            System.out.println(TotalsJson.formatTotals(merchant, results.get(0)));
+            return Main.SUCCESS;
         }
     }
 
-    private int choosePartition(int partitionCount) {
-        if (givenPartition == null) {
-            return Utils.toPositive(Utils.murmur2(merchant.getBytes(StandardCharsets.UTF_8))) % partitionCount;
-        }
-        if (givenPartition < 0 || givenPartition >= partitionCount) {
+    private List<Integer> listPartitions(ChangelogSource source, Topics topics) {
+        int partitionCount = source.getPartitionCount();
+        if (givenPartition != null && (givenPartition < 0 || givenPartition >= partitionCount)) {
             throw new IllegalArgumentException(
                     "--partition must be from 0 to " + (partitionCount - 1) + ", not " + givenPartition);
         }
-        return givenPartition;
+        if (givenPartition != null && !isSearch) {
+            return List.of(givenPartition);
+        }
+        Partitioner hash = isSearch ? null : findPartitioner(source, topics);
+        return hash == null
+                ? IntStream.range(0, partitionCount).boxed().toList()
+                : List.of(hash.selectPartition(merchant.getBytes(StandardCharsets.UTF_8), partitionCount));
+    }
+
+    /** Returns a hash that agrees with every merchant of the application, or null if none is known to. */
+    private static @Nullable Partitioner findPartitioner(ChangelogSource source, Topics topics) {
+        if (source.getLog()
+                .describeTopics(List.of(topics.getControl().topic()))
+                .join()
+                .topics()
+                .isEmpty()) {
+            return null;
+        }
+        ControlView control = new ControlSnapshot(source.getLog(), topics).getView();
+        Agreement agreement = control.getAgreement();
+        if (agreement == null || agreement.getDefinition().partitioner() == Partitioner.ANY) {
+            return null;
+        }
+        CandidateSet candidates = control.getCandidateSet(agreement.getCandidateEpoch());
+        return candidates.findUnseededPartition(0, FeatureLevel.LEVEL_3) < source.getPartitionCount()
+                ? null
+                : candidates.getHashes().stream().findFirst().orElse(null);
     }
 
     private static KeyValueReplay replayTotals(ChangelogSource source, int partition) {
         Changelog changelog = source.openChangelog(partition);
         KeyValueReplay replay = new KeyValueReplay();
         long logStart = source.getOffsets(partition).start();
-        CommittedRecord last = source.findLastCommit(partition);
+        CommittedRecord last = source.findConfirmedCommit(partition);
         changelog.checkLogStart(logStart, last == null ? null : last.record().getHeader());
         if (last != null) {
             ChainCheck chain = new ChainCheck(changelog.partition(), null);

@@ -45,6 +45,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
@@ -114,6 +115,56 @@ class FailedRecordIT {
                     .containsExactlyInAnyOrder("first", "other task", "retried", "last", "after"));
             assertThat(readValues("letters")).containsExactly("copied");
             assertThat(countRemovals("SKIPPED")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void operatorCopiesOnlyASkippedRecordAndOnlyOnce() {
+        createTopics("copy");
+        String letters = "--dead-letter-topic=copy-letters";
+        failingValues.addAll(List.of("copied", "next", "recovering"));
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(0, "first", "copied", "next");
+            sendValues(1, "recovering");
+            waitForFailure("offset 1:");
+            assertThat(runAttest(2, "recover", "dead-letter", "--partition=0", "--dead-letter-topic=copy-output"))
+                    .contains("reads or writes");
+        }
+        assertThat(runAttest(2, "recover", "dead-letter", "--partition=0", "--topic=copy-input", "--offset=0", letters))
+                .contains("already processed");
+        assertThat(runAttest(1, "recover", "dead-letter", "--partition=0", "--topic=copy-input", "--offset=1", letters))
+                .contains("Not copied yet");
+        assertThat(readValues("letters")).isEmpty();
+        runAttest(1, "recover", "dead-letter", "--partition=1", "--topic=copy-input", "--offset=0", letters);
+        // As if that command was interrupted before its skip.
+        appendControlRecord("decision/1", null);
+        failingValues.remove("recovering");
+
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            waitForFailure("offset 2:");
+            assertThat(runAttest(1, "recover")).contains("Not copied yet");
+            assertThat(runAttest(1, "recover", "dead-letter", "--partition=0,1", letters))
+                    .contains("Copied topic copy-input, partition 0", "partition 1, offset 0 was processed");
+            // As if that command was interrupted after its copy.
+            appendControlRecord(
+                    "dead-letter/0",
+                    new Transactions(cluster, applicationId)
+                            .readTopic("copy-control", IsolationLevel.READ_COMMITTED).stream()
+                                    .filter(record -> new String(record.key(), UTF_8).equals("dead-letter/0"))
+                                    .findFirst()
+                                    .orElseThrow()
+                                    .value());
+            runAttest(0, "recover", "dead-letter", "--partition=0", letters);
+            assertThat(readValues("letters")).containsExactly("copied");
+            assertThat(readValues("output")).containsExactlyInAnyOrder("first", "recovering");
+            waitForFailure("offset 2:");
+        }
+    }
+
+    private void appendControlRecord(String key, byte[] value) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", cluster.getBootstrapServers());
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer())) {
+            var unused = producer.send(new ProducerRecord<>(applicationId + "-control", key, value));
         }
     }
 

@@ -98,6 +98,9 @@ class QueryIT {
                             .output())
                     .contains(formatTotal(1))
                     .isEqualTo(job.runCommand("get", "--search", "a b&c").output());
+            assertThat(job.runCommand("get", "--search", "split").requireExitCode(1))
+                    .contains("separate totals");
+            assertThat(job.runCommand("get", "split").requireExitCode(1)).contains("separate totals");
         }
     }
 

@@ -46,11 +46,12 @@ class PartitionCheckerTest {
                     (merchant, id) -> false,
                     merchant -> null);
             var partitionChecker = new PartitionChecker(partition, model, merchants, 0);
-            var input = INPUTS.get(0);
+            // The hashes disagree on this merchant, so no partition can tell by itself.
+            var input = createRecord(0, 5, "shop", formatPayment("a", 10, "EUR"));
             partitionChecker.addInputs(
                     List.of(new ConsumerRecord<>(input.topic(), partition, 0, input.key(), input.value())), 1, 0);
             partitionChecker.addResults(
-                    List.of(createRecord(0, 5, "m", FIRST.replace("\"partition\":0", "\"partition\":" + partition))),
+                    List.of(createRecord(0, 5, "shop", FIRST.replace("\"partition\":0", "\"partition\":" + partition))),
                     1,
                     0);
             CheckReport report = partitionChecker.getReport();
