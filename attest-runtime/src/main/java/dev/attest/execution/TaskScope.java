@@ -68,8 +68,7 @@ final class TaskScope implements TaskContext {
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress(), transaction);
         if (application.inputs().stream()
-                .anyMatch(input ->
-                        input.mode() != InputMode.UNTIMED && !input.topic().isManaged())) {
+                .anyMatch(input -> input.mode() != InputMode.UNTIMED && !StageTime.isStage(application, input))) {
             time.setOwnTimeCheck(() -> requireAttributes("an UNTIMED input's write to a store that expires"));
         }
         outputPartitionCounts = new OutputPartitionCounts(context);
