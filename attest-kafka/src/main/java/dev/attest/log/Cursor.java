@@ -30,6 +30,11 @@ public interface Cursor extends AutoCloseable {
      */
     record Stall(long durationMs, int brokerId, String cause) {
         public static final int NO_BROKER = -1;
+
+        /** Returns whether {@code stall} is one of a known leader, which another worker may reach. */
+        public static boolean hasLeader(@Nullable Stall stall) {
+            return stall != null && stall.brokerId != NO_BROKER;
+        }
     }
 
     /**

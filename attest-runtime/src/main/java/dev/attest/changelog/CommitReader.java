@@ -90,6 +90,11 @@ public final class CommitReader implements AutoCloseable {
         return endOffset < 0 ? -1 : Math.max(0, endOffset - position);
     }
 
+    /** See {@link Cursor#getStall}. */
+    public Cursor.@Nullable Stall getStall() {
+        return cursor.getStall();
+    }
+
     /** Returns the size of the commits in the lag if they resemble those read so far, or 0 if unknown. */
     public long estimateLagBytes() {
         return (long) ((double) readBytes / Math.max(1, position - startOffset) * Math.max(0, getLag()));

@@ -243,6 +243,10 @@ final class InputQueue implements Handover, AutoCloseable {
         return handover.isFinal() && Math.max(0, getNextOffset()) >= offset;
     }
 
+    boolean hasFailingFetch() {
+        return Cursor.Stall.hasLeader(cursor.getStall());
+    }
+
     /** Returns why the partition delivers no records, or null. */
     @Nullable
     Stall findStall(long nowMs) {

@@ -194,6 +194,16 @@ final class TaskExecution implements Execution {
         return longest;
     }
 
+    @Override
+    public boolean hasFailingFetch() {
+        for (InputRunner<?, ?> input : inputs) {
+            if (input.getQueue().hasFailingFetch()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static @Nullable Stall selectLonger(@Nullable Stall first, @Nullable Stall second) {
         return first == null || (second != null && second.durationMs() > first.durationMs()) ? second : first;
     }

@@ -237,7 +237,10 @@ public final class Membership {
         long progressMs = context.settings().progressTimeoutMs();
         List<Member> liveMembers = listLiveMembers();
         List<Member> slowMembers = liveMembers.stream().filter(Member::isSlow).toList();
-        commonStallMs = slowMembers.size() > liveMembers.size() / 2 ? nowMs : commonStallMs;
+        commonStallMs = slowMembers.size() > liveMembers.size() / 2
+                        || slowMembers.stream().anyMatch(member -> missesFailedBroker(member, liveMembers))
+                ? nowMs
+                : commonStallMs;
         // Members leave a common stall one by one. An outage before the first echo is unknown, but its stalls are
         // reported.
         if (nowMs - commonStallMs <= progressMs / 2
@@ -254,6 +257,17 @@ public final class Membership {
                 changeCount++;
             }
         }
+    }
+
+    /** Returns whether {@code member} misses a broker that another member misses too, and that none reaches. */
+    private static boolean missesFailedBroker(Member member, List<Member> liveMembers) {
+        return member.getReachability().unreachable().stream()
+                .anyMatch(broker -> liveMembers.stream()
+                                .anyMatch(other -> !other.equals(member)
+                                        && other.getReachability().unreachable().contains(broker))
+                        && liveMembers.stream()
+                                .noneMatch(other ->
+                                        other.getReachability().reachable().contains(broker)));
     }
 
     /**

@@ -55,6 +55,9 @@ public interface Execution extends AutoCloseable {
     @Nullable
     Stall findInputStall(long nowMs);
 
+    /** Returns whether the fetches of an input fail although it has a leader. */
+    boolean hasFailingFetch();
+
     /** Returns whether {@link #drain} has anything to commit, even if only a position moved. */
     boolean hasStagedProgress();
 

@@ -6,6 +6,7 @@ import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
 import dev.attest.control.OutputOffsets;
+import dev.attest.log.Cursor;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
@@ -109,6 +110,11 @@ public final class Follower implements AutoCloseable {
 
     public long getLag() {
         return reader == null ? -1 : reader.getLag();
+    }
+
+    /** Returns why {@link #getLag} is stale, or null. */
+    public Cursor.@Nullable Stall getStall() {
+        return reader == null ? null : reader.getStall();
     }
 
     /** See {@link CommitReader#estimateLagBytes}. */

@@ -151,7 +151,7 @@ public record CopyReport(
     }
 
     public boolean isCaughtUpStandby() {
-        return phase == PhaseName.STANDBY && changelogLag <= MAX_CAUGHT_UP_LAG;
+        return phase == PhaseName.STANDBY && changelogLag >= 0 && changelogLag <= MAX_CAUGHT_UP_LAG;
     }
 
     /** Returns whether the copy has read changelog, or its transfer has advanced. */

@@ -136,4 +136,15 @@ class UnreachableBrokerTest {
 
         assertThat(application.placementCount).isZero();
     }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void commitThatWaitsForABrokerWhichNoWorkerReachesMovesNothing(int seed) {
+        ModelApplication application = startApplication(seed, 3, 1);
+        application.listLiveWorkers().forEach(worker -> cutOff(application, worker, 1));
+        application.getOwner(1).stalledSinceMs = application.scheduler.getMonotonicMs();
+        application.scheduler.runFor(60_000);
+
+        assertThat(application.placementCount).isZero();
+    }
 }
