@@ -1,5 +1,11 @@
 package dev.attest.task;
 
+import dev.attest.store.WriteBuffer;
+import dev.attest.store.StoreDefinition;
+import dev.attest.commit.Participant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.changelog.Changelog;
@@ -66,5 +72,38 @@ class FollowerTest extends LocalCopyTestBase {
         assertThat(copy.getRebuildReason()).contains("older than the log start");
         assertThat(copy.open().getLastCommit()).isEqualTo(lastCommit);
         assertThat(copy.open().getDurableCommit()).isEqualTo(lastCommit);
+    }
+
+    @Test
+    void rebuildsTakeTurnsAtLargeCommitsAndPassAPausedOne() {
+        LogMonitor monitor = startMonitor();
+        WriteBuffer buffer = createCopy(monitor)
+                .open()
+                .openWriteBuffer(List.of(new StoreDefinition("documents", StoreDefinition.Kind.KEY_VALUE, 0)));
+        buffer.getKeyValueStore("documents").put(new byte[1], new byte[13 << 20]);
+        var parts = Participant.encodeRecord(buffer.seal(new UUID(2, 2), 0, progress), partition, 1 << 19);
+        parts.subList(0, 2).forEach(cluster::append);
+        List<Follower> followers = Stream.generate(() -> new Follower(
+                        createCopy(monitor),
+                        new Changelog(partition, log, log.openReader(LogReader.Purpose.CHANGELOG), host),
+                        host))
+                .limit(3)
+                .toList();
+
+        runUntil(() -> advanceAll(followers).filter(Follower::isQueued).count() == 2);
+
+        List<Follower> queued = followers.stream().filter(Follower::isQueued).toList();
+        parts.subList(2, parts.size()).forEach(cluster::append);
+        runUntil(() -> advanceAll(queued).allMatch(follower -> follower.getAppliedCount() == 1));
+        runUntil(() -> advanceAll(followers).allMatch(follower -> follower.getAppliedCount() == 1));
+        followers.forEach(Follower::close);
+    }
+
+    private Stream<Follower> advanceAll(List<Follower> followers) {
+        for (Follower follower : followers) {
+            host.hasBudget = true;
+            follower.advance();
+        }
+        return followers.stream();
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.changelog.CommitMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.commit.CommitCycle;
@@ -139,7 +140,13 @@ abstract class LocalCopyTestBase {
 
     /** Its restore budget ends after each commit. */
     final class SingleCommitHost implements TaskHost {
+        private final CommitMemory memory = new CommitMemory(() -> false);
         boolean hasBudget;
+
+        @Override
+        public CommitMemory getCommitMemory() {
+            return memory;
+        }
 
         @Override
         public boolean hasRestoreBudget() {

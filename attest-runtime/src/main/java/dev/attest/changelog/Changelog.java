@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import java.util.function.Supplier;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
@@ -10,7 +11,16 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One task's changelog partition, with the means to reach it. */
-public record Changelog(TopicPartition partition, Log log, LogReader reader, Scheduling scheduling) {
+public record Changelog(TopicPartition partition, Log log, LogReader reader, Scheduling scheduling, Supplier<CommitMemory> memory) {
+    /** Creates one whose readers share their memory with no others. */
+    public Changelog(TopicPartition partition, Log log, LogReader reader, Scheduling scheduling) {
+        this(partition, log, reader, scheduling, () -> new CommitMemory(() -> false));
+    }
+
+    public Changelog withMemory(Supplier<CommitMemory> value) {
+        return new Changelog(partition, log, reader, scheduling, value);
+    }
+
     public Request<OffsetRange> requestOffsets() {
         return new Request<>("list the offsets of " + partition, scheduling, () -> log.getOffsets(partition));
     }

@@ -31,6 +31,13 @@ public final class CommitReader implements AutoCloseable {
     private @Nullable Barrier barrier;
     private boolean hasPassedBarrier;
     private boolean recyclesBatches;
+    private CommitMemory.@Nullable Reservation reservation;
+    private boolean keepsReservation;
+
+    /** Meanwhile the cursor is closed, so that a waiting reader holds no records. */
+    private boolean isWaitingForMemory;
+
+    private long resumeOffset;
     private @Nullable Headers lastHeaders;
     private SchemaSearch schemaSearch = SchemaSearch.NOT_STARTED;
 
@@ -59,6 +66,16 @@ public final class CommitReader implements AutoCloseable {
     /** From now on, only the header of a returned commit stays valid after the next {@link #poll}. */
     public void enableRecycling() {
         recyclesBatches = true;
+    }
+
+    /** Declares that the caller keeps the last returned commit until it closes this reader. */
+    void keepReservation() {
+        keepsReservation = true;
+    }
+
+    /** Returns whether the next commit waits for those of other readers. */
+    public boolean isQueued() {
+        return reservation != null && reservation.isQueued();
     }
 
     /** Watches for {@code expected}, which has not been read yet. */
@@ -157,9 +174,24 @@ public final class CommitReader implements AutoCloseable {
     }
 
     private @Nullable CommittedRecord readNextCommit() {
+        if (isWaitingForMemory) {
+            if (!pollMemory(0)) {
+                return null;
+            }
+            isWaitingForMemory = false;
+            moveCursor(resumeOffset);
+        }
         while (batch != null || (batch = cursor.poll()) != null) {
             while (nextIndex < batch.records().size()) {
                 CommittedRecord commit = readRecord(batch.records(), nextIndex++);
+                if (isWaitingForMemory) {
+                    cursor.close();
+                    batch = null;
+                    return null;
+                }
+                if (commit != null && !keepsReservation) {
+                    releaseMemory();
+                }
                 if (commit != null && commit.offset() >= firstOffset) {
                     schemaSearch = SchemaSearch.ENDED;
                     undecodedOffset = -1;
@@ -185,9 +217,15 @@ public final class CommitReader implements AutoCloseable {
             hasPassedBarrier |= barrier != null && barrier.matches(records.get(index));
             return null;
         }
-        readBytes += length;
         int start = records.getValueStart(index);
         try {
+            if (!pollMemory(CommitRecordDecoder.estimateRecordBytes(new ByteReader(records.getArray(), start, start + length)))) {
+                isWaitingForMemory = true;
+                resumeOffset = offset;
+                position = Math.max(firstOffset, offset);
+                return null;
+            }
+            readBytes += length;
             CommitRecordDecoder.Decoded decoded =
                     decoder.addPart(offset, new ByteReader(records.getArray(), start, start + length));
             return decoded == null ? null : new CommittedRecord(decoded.record(), decoded.offset());
@@ -206,8 +244,23 @@ public final class CommitReader implements AutoCloseable {
         }
     }
 
+    private boolean pollMemory(long byteCount) {
+        if (reservation == null && byteCount >= CommitMemory.MIN_RESERVED_BYTES) {
+            reservation = changelog.memory().get().new Reservation(changelog.scheduling());
+        }
+        return reservation == null || reservation.pollGrant(byteCount);
+    }
+
+    private void releaseMemory() {
+        if (reservation != null) {
+            reservation.release();
+            reservation = null;
+        }
+    }
+
     @Override
     public void close() {
+        releaseMemory();
         cursor.close();
     }
 }

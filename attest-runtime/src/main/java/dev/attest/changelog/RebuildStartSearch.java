@@ -34,6 +34,11 @@ public final class RebuildStartSearch implements AutoCloseable {
         return reader == null ? -1 : reader.getPosition();
     }
 
+    /** See {@link CommitReader#isQueued}. */
+    public boolean isQueued() {
+        return reader != null && reader.isQueued();
+    }
+
     public long getMinimumEnd() {
         return minimumEnd;
     }
@@ -86,6 +91,7 @@ public final class RebuildStartSearch implements AutoCloseable {
         long from = Math.max(start, end - span);
         if (reader == null) {
             reader = new CommitReader(changelog, from);
+            reader.keepReservation();
         }
         for (CommittedRecord commit = reader.poll(); commit != null; commit = reader.poll()) {
             lastCommit = commit.record();

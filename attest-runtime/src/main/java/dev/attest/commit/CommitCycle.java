@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.store.SweepBudget;
 import dev.attest.log.LogReader;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
@@ -81,6 +82,11 @@ public final class CommitCycle implements AutoCloseable {
             processingEndMs = scheduling.getNowMs();
         }
         committer.enlist(task, addedBytes);
+    }
+
+    /** Returns the budget that is renewed before the tasks of each transaction seal. */
+    public SweepBudget getSweepBudget() {
+        return committer.getSweepBudget();
     }
 
     /** Returns whether tasks must stop staging until the next transaction has started. */

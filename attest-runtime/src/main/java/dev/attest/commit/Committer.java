@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.store.SweepBudget;
 import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
@@ -38,6 +39,7 @@ final class Committer {
     private final CommitListener listener;
     private final CommitTrace trace;
     private final TransactionSizeLimit sizeLimit;
+    private final SweepBudget sweepBudget = new SweepBudget();
     private final CommitHealth health = new CommitHealth();
     private final Map<Participant, Long> stagedBytesByTask = new LinkedHashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
@@ -96,6 +98,10 @@ final class Committer {
         return spareAvailableMs != Long.MAX_VALUE && scheduling.hasReached(spareAvailableMs);
     }
 
+    SweepBudget getSweepBudget() {
+        return sweepBudget;
+    }
+
     long getLastLatencyMs() {
         return lastLatencyMs;
     }
@@ -106,6 +112,7 @@ final class Committer {
         for (Participant task : tasks) {
             stagedBytes += Objects.requireNonNull(stagedBytesByTask.remove(task));
         }
+        sweepBudget.setRemainingBytes(sizeLimit.computeSweepBytes(stagedBytes, tasks.size()));
         Producers producers = session.getProducers();
         TransactionWriter writer =
                 isSpare ? Objects.requireNonNull(producers.getSpareWriter()) : producers.getNextWriter();

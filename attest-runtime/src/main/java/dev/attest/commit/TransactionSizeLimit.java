@@ -10,6 +10,12 @@ final class TransactionSizeLimit {
     /** Heartbeats can share the quota and its delays, so this is well below a failure timeout. */
     static final long TARGET_THROTTLE_MS = 250;
 
+    /** Lets sweeps end under a light load: 512 KiB per transaction at the default limit. */
+    private static final int MIN_SWEEP_DIVISOR = 32;
+
+    /** About the size of a commit record without changes. */
+    private static final int COMMIT_OVERHEAD_BYTES = 256;
+
     private final long maxBytes;
     private long limitBytes;
 
@@ -20,6 +26,11 @@ final class TransactionSizeLimit {
 
     long getLimitBytes() {
         return limitBytes;
+    }
+
+    /** Returns what sweeps may add to a transaction. At twice its new bytes, they overtake appended keys. */
+    long computeSweepBytes(long stagedBytes, int taskCount) {
+        return 2 * (stagedBytes + (long) COMMIT_OVERHEAD_BYTES * taskCount) + limitBytes / MIN_SWEEP_DIVISOR;
     }
 
     /** {@code throttleMs} is the delay that the brokers demanded for the transaction's {@code stagedBytes}. */

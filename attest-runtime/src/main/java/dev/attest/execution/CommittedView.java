@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.ReadOnlyKeyValueStore;
@@ -91,8 +92,8 @@ final class CommittedView implements CommittedState {
         }
 
         @Override
-        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
-            return entries.scan(from, to, limit, maxValueBytes);
+        public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+            return entries.scanPage(from, to, limit, maxValueBytes);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -40,8 +41,8 @@ final class DueQueue implements KeyValueBuffer {
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
-        return store.scan(from, to, limit, maxValueBytes);
+    public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+        return store.scanPage(from, to, limit, maxValueBytes);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ final class ExpiryPurge {
     static final byte[] INITIAL_CURSOR = TimePrefix.prepend(1, Scans.FIRST_KEY);
 
     private static final int PAGE_SIZE = 256;
-    private static final int MAX_PAGE_KEY_BYTES = 1 << 20;
 
     private final KeyValueBuffer entries;
     private final KeyValueBuffer queue;
@@ -48,10 +48,11 @@ final class ExpiryPurge {
             }
             return;
         }
-        List<Map.Entry<byte[], byte[]>> page = entries.scan(from, null, PAGE_SIZE + 1, Long.BYTES);
+        ScanPage scanned = entries.scanPage(from, null, PAGE_SIZE + 1, Long.BYTES);
+        List<Map.Entry<byte[], byte[]>> page = scanned.entries();
         double weightMs = 0;
         int index = 0;
-        for (int keyBytes = 0; index < Math.min(PAGE_SIZE, page.size()) && keyBytes < MAX_PAGE_KEY_BYTES; index++) {
+        for (; index < Math.min(PAGE_SIZE, page.size()); index++) {
             byte[] key = page.get(index).getKey();
             long remainingMs = TimePrefix.getTimeMs(page.get(index).getValue()) - nowMs;
             if (remainingMs < 0) {
@@ -59,16 +60,15 @@ final class ExpiryPurge {
             }
             // What a jump of time has left overdue goes at once. Entries from a longer time to live slow the pass down.
             weightMs += remainingMs < -timeToLiveMs ? 0 : Math.max(timeToLiveMs, remainingMs) / 2.0;
-            keyBytes += key.length;
         }
-        boolean isLastPage = index == page.size();
+        byte[] nextKey = index < page.size() ? page.get(index).getKey() : scanned.nextKey();
         remainderMs += weightMs / Math.max(index + 1, entries.estimateEntryCount());
-        long stepMs = isLastPage && from.length == 0 ? passMs : Math.min(passMs, (long) remainderMs);
+        long stepMs = nextKey == null && from.length == 0 ? passMs : Math.min(passMs, (long) remainderMs);
         remainderMs %= 1;
         long dueMs = Math.max(Math.min(TimePrefix.getTimeMs(cursor), nowMs), nowMs - passMs) + stepMs;
         queue.put(
                 TimePrefix.prepend(
-                        dueMs, isLastPage ? Scans.FIRST_KEY : page.get(index).getKey()),
+                        dueMs, nextKey == null ? Scans.FIRST_KEY : nextKey),
                 new byte[0]);
     }
 }

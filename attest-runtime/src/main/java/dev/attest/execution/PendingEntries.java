@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,22 +54,17 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+    public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+        if (limit <= 0) {
+            return ScanPage.EMPTY;
+        }
         moveOnlyKeyToMap();
         List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
-        byte[] start = from;
-        while (entries.size() < limit && (to == null || Arrays.compareUnsigned(start, to) < 0)) {
-            List<Map.Entry<byte[], byte[]>> page = scanStore(start, to, limit, maxValueBytes);
-            byte[] pageEnd = page.size() < limit
-                    ? null
-                    : Scans.getSuccessor(page.get(limit - 1).getKey());
-            overlayWrites(page, start, pageEnd == null ? to : pageEnd, maxValueBytes, entries);
-            if (pageEnd == null) {
-                break;
-            }
-            start = pageEnd;
-        }
-        return entries.size() > limit ? entries.subList(0, limit) : entries;
+        ScanPage page = scanStore(from, to, limit, maxValueBytes);
+        overlayWrites(page.entries(), from, page.nextKey() == null ? to : page.nextKey(), maxValueBytes, entries);
+        return entries.size() > limit
+                ? new ScanPage(entries.subList(0, limit), Scans.getSuccessor(entries.get(limit - 1).getKey()))
+                : new ScanPage(entries, page.nextKey());
     }
 
     @Override
@@ -152,9 +148,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         }
     }
 
-    private List<Map.Entry<byte[], byte[]>> scanStore(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+    private ScanPage scanStore(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
         try {
-            return store.scan(from, to, limit, maxValueBytes);
+            return store.scanPage(from, to, limit, maxValueBytes);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
         } catch (VirtualMachineError e) {

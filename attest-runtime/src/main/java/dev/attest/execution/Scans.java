@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueReader;
 import java.util.Arrays;
 import java.util.List;
@@ -57,11 +58,10 @@ final class Scans {
         }
         boolean isEmpty = to != null && Arrays.compareUnsigned(from, to) >= 0;
         var entries = new Spliterators.AbstractSpliterator<T>(Long.MAX_VALUE, Spliterator.ORDERED) {
-            private List<Map.Entry<byte[], byte[]>> page = isEmpty ? List.of() : store.scan(from, to, firstPageSize);
+            private ScanPage page = isEmpty ? ScanPage.EMPTY : store.scanPage(from, to, firstPageSize, Integer.MAX_VALUE);
             private int pageSize = firstPageSize;
             private int readCount;
             private int index;
-            private byte[] nextPageStart = from;
 
             /** Keeps a parallel stream on the calling thread. */
             @Override
@@ -85,19 +85,16 @@ final class Scans {
                 accessCheck.run();
                 readCount = Math.min(MAX_FIRST_PAGE_SIZE, readCount + 1);
                 firstPageSize = Math.max(firstPageSize, readCount);
-                if (index == pageSize) {
+                while (index == page.entries().size()) {
+                    byte[] nextKey = page.nextKey();
+                    if (nextKey == null) {
+                        return null;
+                    }
                     pageSize = Math.min(2 * pageSize, MAX_PAGE_SIZE);
-                    page = store.scan(nextPageStart, to, pageSize);
+                    page = store.scanPage(nextKey, to, pageSize, Integer.MAX_VALUE);
                     index = 0;
                 }
-                if (index == page.size()) {
-                    return null;
-                }
-                if (index == pageSize - 1) {
-                    // The consumer can change the key.
-                    nextPageStart = getSuccessor(page.get(index).getKey());
-                }
-                return page.get(index++);
+                return page.entries().get(index++);
             }
         };
         return StreamSupport.stream(entries, false);

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import dev.attest.api.Application;
 import dev.attest.api.PartitionCheck;
 import dev.attest.api.Partitioner;
@@ -110,11 +111,9 @@ final class StatePartitionCheck implements PartitionCheck {
     }
 
     private void scanStore(byte[] start) {
-        List<Map.Entry<byte[], byte[]>> entries = store.scan(start, null, KEYS_PER_SLICE);
-        entries.forEach(entry -> evidence.addKey(toInputKey.apply(entry.getKey())));
-        scanStart = entries.size() < KEYS_PER_SLICE
-                ? null
-                : Scans.getSuccessor(entries.get(KEYS_PER_SLICE - 1).getKey());
+        ScanPage page = store.scanPage(start, null, KEYS_PER_SLICE, 0);
+        page.entries().forEach(entry -> evidence.addKey(toInputKey.apply(entry.getKey())));
+        scanStart = page.nextKey();
     }
 
     /** Returns whether a misrouted record would be detected. */

@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.store.CommitHeader;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
@@ -39,11 +40,11 @@ public final class Follower implements AutoCloseable {
     private long progressCount;
 
     /** The last commit that the search for the rebuild start found, until it is applied. */
-    private @Nullable CommitRecord rebuildEnd;
+    private @Nullable CommitHeader rebuildEnd;
 
     public Follower(Replica copy, Changelog changelog, RestoreHost host) {
         this.copy = copy;
-        this.changelog = changelog;
+        this.changelog = changelog.withMemory(host::getCommitMemory);
         this.host = host;
         chain = new ChainCheck(changelog.partition(), null);
     }
@@ -122,6 +123,11 @@ public final class Follower implements AutoCloseable {
         return reader == null ? 0 : reader.estimateLagBytes();
     }
 
+    /** See {@link CommitReader#isQueued}. */
+    public boolean isQueued() {
+        return (reader != null && reader.isQueued()) || (search != null && search.isQueued());
+    }
+
     public boolean isAnchored() {
         return chain.isAnchored();
     }
@@ -167,6 +173,7 @@ public final class Follower implements AutoCloseable {
             if (reader != null) {
                 applyCommits(reader, store);
             }
+            progressCount += isQueued() ? 1 : 0;
         } catch (PositionLostException e) {
             close();
             offsetsAfterLoss = changelog.requestOffsets();
@@ -201,7 +208,7 @@ public final class Follower implements AutoCloseable {
                 appliedCount++;
                 if (rebuildEnd != null
                         && commit.record().getHeader().sequence()
-                                >= rebuildEnd.getHeader().sequence()) {
+                                >= rebuildEnd.sequence()) {
                     rebuildEnd = null;
                 }
             }
@@ -224,9 +231,11 @@ public final class Follower implements AutoCloseable {
         CommitPoint last = copy.getLastCommit();
         long startOffset = last != null ? last.offset() : findRebuildStart();
         if (startOffset >= 0) {
+            CommitRecord lastLogged = search == null ? null : search.getLastRecord();
+            close();
             copy.wipeIfDamaged();
             if (last == null) {
-                copy.open().planRebuild(rebuildEnd);
+                copy.open().planRebuild(lastLogged);
             }
             chain = new ChainCheck(changelog.partition(), last);
             reader = new CommitReader(changelog, startOffset);
@@ -257,8 +266,7 @@ public final class Follower implements AutoCloseable {
             long offset = search.poll();
             progressCount += search.getPosition() == previousPosition ? 0 : 1;
             if (offset >= 0) {
-                rebuildEnd = search.getLastRecord();
-                close();
+                rebuildEnd = search.getLastCommit();
             }
             return offset;
         } catch (LogDamageException e) {

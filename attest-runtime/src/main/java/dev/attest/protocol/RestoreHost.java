@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.changelog.CommitMemory;
 import dev.attest.runtime.Scheduling;
 
 /** The thread that steps a {@link Follower}. */
@@ -8,4 +9,7 @@ public interface RestoreHost extends Scheduling {
     boolean hasRestoreBudget();
 
     void chargeRestoreBudget(long byteCount);
+
+    /** Returns the memory for large commits. Owners have their own, so that they never wait for a standby. */
+    CommitMemory getCommitMemory();
 }

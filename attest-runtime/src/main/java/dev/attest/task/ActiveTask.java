@@ -100,8 +100,9 @@ final class ActiveTask implements Participant {
         controlAttributes = new ControlAttributes(agreement);
 
         buffer = AgreedStores.mapNames(state.takeBuffer(), agreement);
+        buffer.setSweepBudget(host.getCommitCycle().getSweepBudget());
 
-        Changelog source = new Changelog(changelog, context.log(), host.getChangelogReader(), host);
+        Changelog source = new Changelog(changelog, context.log(), host.getChangelogReader(), host, host::getCommitMemory);
         repair = new ChangelogRepair(state, source, context, host);
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.store.SweepBudget;
 import dev.attest.control.Agreement;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitHeader;
@@ -92,6 +93,11 @@ final class AgreedStores {
         @Override
         public void setExpiryTimeMs(String name, long timeMs) {
             stored.setExpiryTimeMs(storedNames.apply(name), timeMs);
+        }
+
+        @Override
+        public void setSweepBudget(SweepBudget budget) {
+            stored.setSweepBudget(budget);
         }
 
         @Override

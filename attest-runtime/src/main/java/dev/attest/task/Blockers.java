@@ -103,7 +103,7 @@ final class Blockers {
 
     private Stall describeRestore(Follower follower, long nowMs) {
         long position = follower.isAuditing() ? follower.getAuditPosition() : follower.getPosition();
-        if (position != followerPosition) {
+        if (position != followerPosition || follower.isQueued()) {
             followerPosition = position;
             followerMovedMs = nowMs;
         }

@@ -1,5 +1,6 @@
 package dev.attest.worker;
 
+import dev.attest.changelog.CommitMemory;
 import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Session;
 import dev.attest.commit.SessionManager;
@@ -40,6 +41,8 @@ final class TaskLoop extends Loop {
     private final RandomGenerator random;
     private final BooleanSupplier isClosing;
     private final CommitCycle cycle;
+    private final CommitMemory ownerMemory;
+    private final CommitMemory standbyMemory;
     private final WarmUp warmUp;
     private final LogReader inputReader;
     private final LogReader changelogReader;
@@ -62,6 +65,8 @@ final class TaskLoop extends Loop {
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
         SessionManager sessions = new SessionManager(context.log(), this, random, this::findFeatureLevel);
+        ownerMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
+        standbyMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
         cycle = new CommitCycle(sessions, inputReader, context.settings(), this, context.clock(), context.listener());
         scheduler = new TaskScheduler(this, this::updateTime, cycle::isFull);
     }
@@ -247,6 +252,11 @@ final class TaskLoop extends Loop {
         @Override
         public UUID createId() {
             return RandomIds.createId(random);
+        }
+
+        @Override
+        public CommitMemory getCommitMemory() {
+            return task.holdsClaim() ? ownerMemory : standbyMemory;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.KeyValueBuffer;
@@ -107,13 +108,13 @@ class ExpiryPurgeTest {
         }
 
         @Override
-        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte[] to, int limit, int maxValueBytes) {
+        public ScanPage scanPage(byte[] from, byte[] to, int limit, int maxValueBytes) {
             var page = map.tailMap(from).entrySet().stream()
                     .limit(limit)
                     .map(Map.Entry::copyOf)
                     .toList();
             scannedCount += page.size();
-            return page;
+            return new ScanPage(page, page.size() < limit ? null : Scans.getSuccessor(page.get(limit - 1).getKey()));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.store.ScanPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
@@ -62,8 +63,8 @@ class StoreLayoutTest {
         }
 
         @Override
-        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte[] to, int limit, int maxValueBytes) {
-            return List.of();
+        public ScanPage scanPage(byte[] from, byte[] to, int limit, int maxValueBytes) {
+            return ScanPage.EMPTY;
         }
 
         @Override

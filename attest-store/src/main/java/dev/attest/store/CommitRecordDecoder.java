@@ -1,5 +1,7 @@
 package dev.attest.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.NameCache;
 import dev.attest.store.io.ByteReader;
@@ -16,7 +18,7 @@ public final class CommitRecordDecoder {
 
     private final NameCache names = new NameCache();
     private boolean hasSeenLeadingPart;
-    private @Nullable ByteWriter body;
+    private final List<byte[]> slices = new ArrayList<>();
     private long firstOffset;
     private int nextIndex;
     private int nextRemainingCount;
@@ -65,20 +67,29 @@ public final class CommitRecordDecoder {
         if (index == 0 && remainingCount == 0) {
             return decodeBody(version, input, offset);
         }
-        if (body == null) {
-            body = new ByteWriter(input.getRemaining());
+        if (index == 0) {
             firstOffset = offset;
         }
-        body.writeBytes(input.getArray(), input.getPosition(), input.getRemaining());
+        slices.add(input.readBytes(input.getRemaining()));
         if (remainingCount > 0) {
             nextIndex++;
             nextRemainingCount = remainingCount - 1;
             return null;
         }
+        ByteWriter body = new ByteWriter(slices.stream().mapToInt(slice -> slice.length).reduce(0, Math::addExact));
+        slices.forEach(slice -> body.writeBytes(slice, 0, slice.length));
+        slices.clear();
         ByteReader joined = new ByteReader(body.getArray(), 0, body.getLength());
-        body = null;
         nextIndex = 0;
         return decodeBody(version, joined, firstOffset);
+    }
+
+    /** Returns about the size of the record if {@code part} is its first part, and otherwise 0. */
+    public static long estimateRecordBytes(ByteReader part) {
+        long partBytes = part.getRemaining();
+        return FormatVersion.findByNumber(part.readByte()) != null && part.readVarInt() == 0
+                ? partBytes * (part.readVarInt() + 1L)
+                : 0;
     }
 
     private Decoded decodeBody(FormatVersion version, ByteReader input, long offset) {

@@ -1,5 +1,6 @@
 package dev.attest.store;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,5 +16,16 @@ public interface KeyValueReader {
     }
 
     /** Like {@link #scan(byte[], byte[], int)}, but cuts each value off after {@code maxValueBytes}. */
-    List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes);
+    default List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+        List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+        for (byte[] start = from; start != null && entries.size() < limit; ) {
+            ScanPage page = scanPage(start, to, limit - entries.size(), maxValueBytes);
+            entries.addAll(page.entries());
+            start = page.nextKey();
+        }
+        return entries;
+    }
+
+    /** Like {@link #scan(byte[], byte[], int, int)}, but can end at any entry, and does at {@link ScanPage#MAX_BYTES}. */
+    ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes);
 }

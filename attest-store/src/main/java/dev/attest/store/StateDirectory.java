@@ -40,6 +40,9 @@ public interface StateDirectory extends AutoCloseable {
     /** Returns the bytes that can still be written to the directory's file system. */
     long getFreeBytes();
 
+    /** Returns whether the memtables exceed their budget by half. A store within its share accepts a commit of any size. */
+    boolean isMemtableMemoryExhausted();
+
     @Override
     void close();
 }

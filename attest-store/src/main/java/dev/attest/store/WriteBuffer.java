@@ -18,6 +18,9 @@ public interface WriteBuffer extends StateReader {
     /** Makes the later commits expire the windowed set {@code name} as of {@code timeMs}, instead of their stream time. */
     void setExpiryTimeMs(String name, long timeMs);
 
+    /** Charges the sweeps of later seals to {@code budget}. */
+    void setSweepBudget(SweepBudget budget);
+
     /** Returns the heap size of the open layer. */
     long getOpenBytes();
 

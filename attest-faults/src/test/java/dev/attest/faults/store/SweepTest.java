@@ -1,5 +1,8 @@
 package dev.attest.faults.store;
 
+import dev.attest.store.SweepBudget;
+import dev.attest.store.ScanPage;
+import dev.attest.store.KeyValueBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +71,27 @@ class SweepTest {
                 unsweptBytes = count == 1 ? 2000 * log.countBytesFrom(startOffset) : unsweptBytes;
             }
             assertThat(log.countBytesFrom(0) - unsweptBytes).isLessThan(8L * KEY_COUNT * ENTRY_BYTES);
+        }
+    }
+
+    @Test
+    void manyStoresSweepNoMorePerCommitThanOne() {
+        List<StoreDefinition> definitions = IntStream.range(0, 16)
+                .mapToObj(index -> new StoreDefinition("store-" + index, StoreDefinition.Kind.KEY_VALUE, 0))
+                .toList();
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(definitions);
+            for (int index = 0; index < 300; index++) {
+                for (StoreDefinition definition : definitions) {
+                    buffer.getKeyValueStore(definition.name()).put(encodeKey(index), new byte[500]);
+                }
+                long startOffset = log.getEndOffset();
+                commit(process, buffer);
+                if (index > 100) {
+                    assertThat(log.countBytesFrom(startOffset)).isLessThan(5L * 16 * 500);
+                }
+            }
+            assertThat(log.getLastHeader().rebuildStart().sequence()).isGreaterThan(100);
         }
     }
 

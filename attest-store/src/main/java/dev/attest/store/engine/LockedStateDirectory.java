@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.table.MemoryPool;
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
@@ -227,5 +228,11 @@ public final class LockedStateDirectory implements StateDirectory {
         } catch (IOException e) {
             LOG.warn("Cannot release the lock of a state directory", e);
         }
+    }
+
+    @Override
+    public boolean isMemtableMemoryExhausted() {
+        MemoryPool pool = shared.memory().memtables();
+        return pool.getUsedBytes() > pool.getLimitBytes() / 2 * 3;
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.ScanPage;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -41,8 +42,8 @@ final class TaskState implements StateReader, AutoCloseable {
         }
 
         @Override
-        public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
-            return List.of();
+        public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+            return ScanPage.EMPTY;
         }
     };
 

@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.SweepBudget;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
@@ -38,6 +39,7 @@ final class TaskWriteBuffer implements WriteBuffer {
     private final Supplier<FormatVersion> minVersion;
     private final int[] previousSectionBytes;
     private @Nullable CommitHash sealedHash;
+    private SweepBudget sweepBudget = new SweepBudget();
     private long previousNewBytes;
     private boolean isDropped;
 
@@ -106,6 +108,11 @@ final class TaskWriteBuffer implements WriteBuffer {
     }
 
     @Override
+    public void setSweepBudget(SweepBudget budget) {
+        sweepBudget = budget;
+    }
+
+    @Override
     public long getOpenBytes() {
         long byteCount = 0;
         for (TaskState.Store store : stores.values()) {
@@ -140,14 +147,18 @@ final class TaskWriteBuffer implements WriteBuffer {
         RebuildStart rebuildStart = commit.asRebuildStart();
         long windowStartSequence = commit.sequence();
         long sweptBytes = 0;
+        KeyValueTable oldestSweep = findOldestSweep();
         List<TableSection> sections = new ArrayList<>(stores.size());
         for (TaskState.Store store : stores.values()) {
             ByteWriter section = new ByteWriter(256 + previousSectionBytes[sections.size()] / 8 * 9);
             RebuildStart start;
             if (store.table() instanceof KeyValueTable table) {
-                table.planSweep(previousNewBytes, windowStartSequence);
+                boolean maySweep = oldestSweep == null || table.equals(oldestSweep);
+                table.planSweep(previousNewBytes, windowStartSequence, maySweep ? sweepBudget.getRemainingBytes() : 0);
                 start = table.seal(commit, section);
                 sweptBytes += table.getSweptBytes();
+                sweepBudget.consumeBytes(table.getSweptBytes());
+                oldestSweep = oldestSweep == null && table.isSweeping() ? table : oldestSweep;
             } else {
                 start = store.table().seal(commit, section);
                 windowStartSequence = Math.min(windowStartSequence, start.sequence());
@@ -170,5 +181,18 @@ final class TaskWriteBuffer implements WriteBuffer {
         previousNewBytes = record.getByteCount() - sweptBytes;
         sealedHash = record.getHeader().hash();
         return record;
+    }
+
+    /** Running sweeps advance one at a time, first the one that holds the rebuild start back the most. */
+    private @Nullable KeyValueTable findOldestSweep() {
+        KeyValueTable oldest = null;
+        for (TaskState.Store store : stores.values()) {
+            if (store.table() instanceof KeyValueTable table
+                    && table.isSweeping()
+                    && (oldest == null || table.getLastSweepSequence() < oldest.getLastSweepSequence())) {
+                oldest = table;
+            }
+        }
+        return oldest;
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.ScanPage;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.io.ByteReader;
@@ -59,7 +60,7 @@ final class CommittedEntries implements KeyValueReader {
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+    public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
         return openCursor(from, to, this::selectCommittedVersion).collectEntries(to, limit, maxValueBytes);
     }
 

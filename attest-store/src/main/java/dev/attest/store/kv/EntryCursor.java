@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.ScanPage;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
@@ -62,16 +63,21 @@ abstract class EntryCursor {
         output.writeBytes(array, keyStart, getContentLength());
     }
 
-    /** Returns the next {@code limit} live entries below {@code to}; null is unbounded. */
-    final List<Map.Entry<byte[], byte[]>> collectEntries(byte @Nullable [] to, int limit, int maxValueBytes) {
+    /** Returns at most {@code limit} live entries below {@code to}; null is unbounded. */
+    final ScanPage collectEntries(byte @Nullable [] to, int limit, int maxValueBytes) {
         List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
-        while (entries.size() < limit && advance() && (to == null || compareKey(to) < 0)) {
+        long byteCount = 0;
+        while (limit > 0 && advance() && (to == null || compareKey(to) < 0)) {
             if (!isTombstone()) {
-                entries.add(Map.entry(
-                        copyKey(), Arrays.copyOfRange(array, keyEnd, keyEnd + Math.min(valueLength, maxValueBytes))));
+                byte[] key = copyKey();
+                entries.add(Map.entry(key, Arrays.copyOfRange(array, keyEnd, keyEnd + Math.min(valueLength, maxValueBytes))));
+                byteCount += getContentLength();
+                if (entries.size() == limit || byteCount >= ScanPage.MAX_BYTES) {
+                    return new ScanPage(entries, Arrays.copyOf(key, key.length + 1));
+                }
             }
         }
-        return entries;
+        return new ScanPage(entries, null);
     }
 
     /** Sets the current entry and returns true. {@code newValueLength} is -1 for a tombstone. */

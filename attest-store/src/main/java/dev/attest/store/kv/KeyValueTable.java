@@ -45,6 +45,7 @@ public final class KeyValueTable implements Table {
     private @Nullable UncommittedLayers layers;
     private long otherBytes;
     private long windowStartSequence;
+    private long maxSweptBytes = Long.MAX_VALUE;
     private int sweptBytes;
     private boolean wasOwner;
 
@@ -154,10 +155,21 @@ public final class KeyValueTable implements Table {
      *
      * @param newOtherBytes the size of the rest of the commit record, without swept entries
      * @param newWindowStartSequence the oldest commit that the task's windowed sets need
+     * @param newMaxSweptBytes the size of the swept entries from which no further one is added
      */
-    public void planSweep(long newOtherBytes, long newWindowStartSequence) {
+    public void planSweep(long newOtherBytes, long newWindowStartSequence, long newMaxSweptBytes) {
+        maxSweptBytes = newMaxSweptBytes;
         otherBytes = newOtherBytes;
         windowStartSequence = newWindowStartSequence;
+    }
+
+    public boolean isSweeping() {
+        return state.isSweeping();
+    }
+
+    /** Returns the first commit of the last complete sweep. */
+    public long getLastSweepSequence() {
+        return state.getRebuildStart().sequence();
     }
 
     /** Returns the size of the swept entries in the last sealed section. */
@@ -237,7 +249,7 @@ public final class KeyValueTable implements Table {
         ByteWriter entries = new ByteWriter((int) getOpenBytes());
         SweepState next = getLayers().seal(entries, open -> {
             int deltaBytes = entries.getLength();
-            open.advanceSweep(context, commit, committed, otherBytes + deltaBytes, windowStartSequence, entries);
+            open.advanceSweep(context, commit, committed, otherBytes + deltaBytes, windowStartSequence, maxSweptBytes, entries);
             sweptBytes = entries.getLength() - deltaBytes;
         });
         if (commit.version() == FormatVersion.V1 || next.content.entryCount > 0 || entries.getLength() > 0) {

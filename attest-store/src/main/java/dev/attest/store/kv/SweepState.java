@@ -82,6 +82,10 @@ final class SweepState {
         return rebuildStart;
     }
 
+    boolean isSweeping() {
+        return active != null;
+    }
+
     boolean hasSameEncoding(SweepState other) {
         return Arrays.equals(encodeState(), other.encodeState());
     }
@@ -111,6 +115,15 @@ final class SweepState {
         }
     }
 
+    /** Removes an entry that has no version in memory. */
+    void removeEntry(byte[] key, long keyHash, byte[] value) {
+        long digest = Entries.computeDigest(keyHash, value, 0, value.length);
+        content.addEntry(key.length + value.length, digest, -1);
+        if (active != null && Arrays.compareUnsigned(key, active.cursor()) < 0) {
+            active.swept().addEntry(key.length + value.length, digest, -1);
+        }
+    }
+
     /**
      * Starts or continues the sweep, after this commit's changes were sealed, and appends swept entries to {@code output}.
      *
@@ -123,6 +136,7 @@ final class SweepState {
             CommittedEntries entries,
             long newBytes,
             long windowStartSequence,
+            long maxBytes,
             ByteWriter output) {
         if (content.entryCount == 0 || rebuildStart.sequence() == 0) {
             endSweep(commit.asRebuildStart());
@@ -141,8 +155,11 @@ final class SweepState {
             active = new ActiveSweep(commit.asRebuildStart(), Bytes.EMPTY, new ContentSummary());
             isSweepLocal = true;
         }
+        if (maxBytes == 0) {
+            return;
+        }
         ContentSummary swept = active.swept();
-        long targetBytes = swept.byteCount + Math.max(SWEEP_RATE * newBytes, slackBytes / 16);
+        long targetBytes = swept.byteCount + Math.min(maxBytes, Math.max(SWEEP_RATE * newBytes, slackBytes / 16));
         EntryCursor cursor = entries.openLatestCursor(active.cursor(), null);
         while (cursor.advance()) {
             if (swept.byteCount >= targetBytes) {

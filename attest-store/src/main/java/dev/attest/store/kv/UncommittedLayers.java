@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.io.ByteWriter;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * key that it has changed or loaded, and overwrites it in place if the length allows.
  */
 final class UncommittedLayers implements KeyValueBuffer {
+    /** Above this size, the open layer caches only small values, so one call can read or delete any amount. */
+    private static final int MAX_CACHING_LAYER_BYTES = 4 << 20;
+
+    private static final int MAX_SMALL_VALUE_BYTES = 256;
+
     private final CommittedEntries committed;
     private final VersionLog log;
     private final KeyPrefetcher prefetcher;
@@ -47,8 +53,8 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        loadVersion(key, /* isAbsenceCached= */ true);
-        return log.copyValue(lastAddress);
+        byte[] uncached = loadVersion(key, /* isAbsenceCached= */ true);
+        return uncached != null ? uncached : log.copyValue(lastAddress);
     }
 
     @Override
@@ -74,20 +80,21 @@ final class UncommittedLayers implements KeyValueBuffer {
     }
 
     @Override
-    public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+    public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
         requireOpen();
         boolean startsInEmptyRange = isInEmptyRange(from);
         byte[] start = startsInEmptyRange ? emptyTo : from;
         if (limit <= 0 || start == null || (to != null && Arrays.compareUnsigned(start, to) >= 0)) {
-            return List.of();
+            return ScanPage.EMPTY;
         }
-        List<Map.Entry<byte[], byte[]>> entries =
+        ScanPage page =
                 committed.openLatestCursor(start, to).collectEntries(to, limit, maxValueBytes);
         if (!startsInEmptyRange) {
             emptyFrom = from.clone();
         }
+        List<Map.Entry<byte[], byte[]>> entries = page.entries();
         emptyTo = !entries.isEmpty() ? entries.get(0).getKey().clone() : to == null ? null : to.clone();
-        return entries;
+        return page;
     }
 
     SweepState getSealedState() {
@@ -151,7 +158,12 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     private void writeValue(byte[] key, byte[] value, int valueLength) {
         if (lastAddress < log.getHead() || !log.hasVerifiedKey(lastAddress, key, 0, key.length, lastKeyHash)) {
-            loadVersion(key, /* isAbsenceCached= */ valueLength < 0);
+            byte[] uncached = loadVersion(key, /* isAbsenceCached= */ valueLength < 0);
+            if (uncached != null) {
+                openState.removeEntry(key, lastKeyHash, uncached);
+                lastAddress = appendFirstVersion(key, lastKeyHash, valueLength < 0 ? null : value, 0);
+                return;
+            }
         }
         long address = lastAddress;
         int oldLength = address == VersionLog.NONE ? -1 : log.getValueLength(address);
@@ -178,8 +190,11 @@ final class UncommittedLayers implements KeyValueBuffer {
         }
     }
 
-    /** Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary, or to none. */
-    private void loadVersion(byte[] key, boolean isAbsenceCached) {
+    /**
+     * Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary, or to none.
+     * Returns the value only if the runs have one that is not cached.
+     */
+    private byte @Nullable [] loadVersion(byte[] key, boolean isAbsenceCached) {
         requireOpen();
         List<byte[]> missingKeys = prefetcher.prepareLookup();
         if (!missingKeys.isEmpty()) {
@@ -192,12 +207,20 @@ final class UncommittedLayers implements KeyValueBuffer {
             keyHash = Entries.hashKey(key);
             address = committed.index.findVersion(key, 0, key.length, keyHash);
         }
-        if (address == VersionLog.NONE) {
-            byte[] value = committed.runs.findValue(key, keyHash);
-            address = value != null || isAbsenceCached ? cacheValue(key, keyHash, value) : VersionLog.NONE;
-        }
         lastAddress = address;
         lastKeyHash = keyHash;
+        if (address == VersionLog.NONE) {
+            byte[] value = committed.runs.findValue(key, keyHash);
+            if (value == null ? !isAbsenceCached : !isCacheable(value)) {
+                return value;
+            }
+            lastAddress = cacheValue(key, keyHash, value);
+        }
+        return null;
+    }
+
+    private boolean isCacheable(byte[] value) {
+        return value.length <= MAX_SMALL_VALUE_BYTES || getOpenBytes() + value.length <= MAX_CACHING_LAYER_BYTES;
     }
 
     private void loadBatch(List<byte[]> keys) {
@@ -212,13 +235,11 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     /** Adds what the runs hold for {@code key}, which has no version in memory, and returns its address. */
     private long cacheValue(byte[] key, long keyHash, byte @Nullable [] value) {
-        long address = log.appendVersion(
-                key,
-                0,
-                key.length,
-                value == null ? -1 : value.length,
-                VersionLog.CLEAN | (value == null ? VersionLog.NEW : 0),
-                VersionLog.NONE);
+        return appendFirstVersion(key, keyHash, value, VersionLog.CLEAN | (value == null ? VersionLog.NEW : 0));
+    }
+
+    private long appendFirstVersion(byte[] key, long keyHash, byte @Nullable [] value, int flags) {
+        long address = log.appendVersion(key, 0, key.length, value == null ? -1 : value.length, flags, VersionLog.NONE);
         log.setValue(address, keyHash, value == null ? Bytes.EMPTY : value, 0);
         committed.index.replaceVersion(keyHash, VersionLog.NONE, address);
         return address;
