@@ -31,6 +31,10 @@ final class CoveringRequest<T> {
         return request != null && queue.getFirstOffset() < coveredEndOffset && request.poll();
     }
 
+    void discardAnswer() {
+        request = null;
+    }
+
     private Request<T> getRequest() {
         if (request == null || queue.getFirstOffset() >= coveredEndOffset) {
             coveredEndOffset = queue.getEndOffset();

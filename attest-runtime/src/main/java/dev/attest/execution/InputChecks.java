@@ -15,6 +15,7 @@ final class InputChecks {
     private final TaskTime time;
     private final LogQueries queries;
     private final CoveringRequest<Long> brokerTime;
+    private final TimeJumpCheck jumps;
     private final CoveringRequest<Boolean> partitionCount;
     private final CoveringRequest<Boolean> settings;
     private final @Nullable ResizeGate resizeGate;
@@ -35,6 +36,7 @@ final class InputChecks {
         isUntimed = binding.mode() == InputMode.UNTIMED;
         isRepartitionStage = isRepartitionStage(application, binding);
         queries = context.queries();
+        jumps = new TimeJumpCheck(time, queries, context.clock());
         brokerTime = new CoveringRequest<>(queue, "the brokers' clock", queries::requestBrokerTimeMs);
         partitionCount = new CoveringRequest<>(
                 queue,
@@ -65,6 +67,9 @@ final class InputChecks {
         long timestampMs = queue.getFirstTimestampMs();
         if (isInvalid(timestampMs)) {
             time.beginRecordWithInvalidTimestamp(isUntimed, brokerTime.requireAnswer());
+        } else if (jumps.isDisputed(timestampMs)) {
+            brokerTime.discardAnswer();
+            throw jumps.createWait(timestampMs);
         } else if (isUntimed) {
             time.beginUntimedRecord(timestampMs);
         } else {
@@ -88,6 +93,7 @@ final class InputChecks {
     /** Makes the next record use the latest reading of the brokers' clock, which can correct an earlier one. */
     void resetTimestampLimit() {
         timestampLimitMs = 0;
+        jumps.resetLimit();
     }
 
     /** Returns whether the application routes the records of {@code input} itself, whatever hash its producers use. */

@@ -271,6 +271,10 @@ final class TaskExecution implements Execution {
     private boolean advanceIdleTime(Scheduler dueWork) {
         long timeMs =
                 idleTime != null && isCaughtUp() ? idleTime.pollTimeMs(dueWork.findNextHandlerTimeMs()) : IdleTime.NONE;
+        if (timeMs != IdleTime.NONE && timeMs > TimeJumpCheck.computeLimitMs(scope.getTime(), clock)) {
+            // This time has passed whichever clock is right.
+            timeMs = clock.getEpochMs() - Objects.requireNonNull(application.maxIdleDelay()).toMillis();
+        }
         if (timeMs <= scope.getTime().getStreamTimeMs()) {
             return false;
         }

@@ -58,6 +58,15 @@ final class TaskTime {
         return streamTimeMs;
     }
 
+    /** Returns the largest valid timestamp that has advanced any time of this task, or 0. */
+    long getLatestTimeMs() {
+        long timeMs = Math.max(streamTimeMs, pendingTimeMs);
+        for (StoreTime store : storeTimes.values()) {
+            timeMs = Math.max(timeMs, store.ownTimeMs);
+        }
+        return timeMs;
+    }
+
     void setStreamTimeMs(long timeMs) {
         streamTimeMs = timeMs;
     }

@@ -51,7 +51,8 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         BACKLOG(14, false),
         HANDOVER(20, false),
         PARTITIONER_PENDING(21, false),
-        UPGRADE_PENDING(25, false);
+        UPGRADE_PENDING(25, false),
+        CLOCK_DISAGREEMENT(27, false);
 
         private final int code;
         private final boolean canBeLocal;

@@ -54,7 +54,40 @@ class ClusterChangeTest {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 5 * HOUR_MS);
         long nowMs = scheduler.getEpochMs() + 5 * HOUR_MS;
         appendInput(0, "a", nowMs);
+        // The worker cannot tell this from a step of the brokers' clocks until its own is corrected.
+        assertThat(readResults(0)).containsExactly("a=1@1");
+        workerOffsetMs = 5 * HOUR_MS;
         assertThat(readResults(0)).containsExactly("a=1@1", "a=2@" + nowMs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,false", "2,true", "3,false", "3,true"})
+    void futureTimestampWaitsUntilAFastMajorityOfBrokersIsCorrected(int fastBrokerCount, boolean isFastAtStart) {
+        Runnable setFastClocks = () -> cluster.setBrokerClocks(
+                broker -> scheduler.getEpochMs() + (broker < fastBrokerCount ? 192 * HOUR_MS : 0));
+        if (isFastAtStart) {
+            setFastClocks.run();
+        }
+        DriverWorker worker = startWorker(0);
+        long nowMs = scheduler.getEpochMs();
+        appendInput(0, "a", nowMs);
+        readResults(0);
+        setFastClocks.run();
+        appendInput(0, "a", nowMs + 192 * HOUR_MS);
+        assertThat(readResults(0)).containsExactly("a=1@" + nowMs);
+        assertThat(worker.getStatus().report().copies()).anyMatch(copy -> copy.stall() != null && copy.stall().cause().name().equals("CLOCK_DISAGREEMENT"));
+
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs());
+        assertThat(readResults(0)).containsExactly("a=1@" + nowMs, "a=2@" + nowMs);
+    }
+
+    @Test
+    void slowWorkerProcessesInputWithoutLongGaps() {
+        workerOffsetMs = -192 * HOUR_MS;
+        startWorker(0);
+        long nowMs = scheduler.getEpochMs();
+        IntStream.rangeClosed(-9, 0).forEach(hour -> appendInput(0, "a", nowMs + hour * HOUR_MS));
+        assertThat(readResults(0)).hasSize(10).endsWith("a=10@" + nowMs);
     }
 
     /** The task cannot tell an empty changelog from one that has lost the commits from which it reported a hash. */

@@ -1,0 +1,71 @@
+package dev.attest.execution;
+
+import dev.attest.program.LogQueries;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Stall;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays a jump of a task's time that the brokers' clock permits and the worker's does not. Either can be wrong, and the
+ * jump would expire entries for good. The brokers' clock still decides the result ({@code journal/fast-broker-clock.md}).
+ */
+final class TimeJumpCheck {
+    private static final long READING_INTERVAL_MS = 1_000;
+
+    private final TaskTime time;
+    private final LogQueries queries;
+    private final Clock clock;
+    private long limitMs;
+    private @Nullable Request<Long> reading;
+    private long nextReadingMs = Long.MIN_VALUE;
+
+    TimeJumpCheck(TaskTime time, LogQueries queries, Clock clock) {
+        this.time = time;
+        this.queries = queries;
+        this.clock = clock;
+    }
+
+    /** Returns the highest time that needs no wait. A task's first timestamp is no jump. */
+    static long computeLimitMs(TaskTime time, Clock clock) {
+        long latestMs = time.getLatestTimeMs();
+        return latestMs == 0 ? Long.MAX_VALUE : Math.max(latestMs, clock.getEpochMs()) + TaskTime.MAX_LEAD_MS;
+    }
+
+    /** Returns whether {@code timestampMs}, which is valid by the brokers' clock, must wait. */
+    boolean isDisputed(long timestampMs) {
+        if (timestampMs > limitMs || limitMs == Long.MAX_VALUE) {
+            limitMs = computeLimitMs(time, clock);
+        }
+        return timestampMs > limitMs;
+    }
+
+    /** Makes the next record read the worker's clock again. */
+    void resetLimit() {
+        limitMs = 0;
+    }
+
+    /** Returns a wait that ends once either clock is corrected, or the worker's has advanced far enough. */
+    PendingAnswerException createWait(long timestampMs) {
+        reading = null;
+        return new PendingAnswerException(
+                "a correction of the brokers' clock or this worker's: its timestamp " + Instant.ofEpochMilli(timestampMs)
+                        + " is valid by the former, but the latter was at " + Instant.ofEpochMilli(clock.getEpochMs()),
+                () -> !isDisputed(timestampMs) || pollInvalid(timestampMs),
+                Stall.Cause.CLOCK_DISAGREEMENT);
+    }
+
+    private boolean pollInvalid(long timestampMs) {
+        if (reading == null && clock.getMonotonicMs() >= nextReadingMs) {
+            nextReadingMs = clock.getMonotonicMs() + READING_INTERVAL_MS;
+            reading = queries.requestBrokerTimeMs();
+        }
+        if (reading == null || !reading.poll()) {
+            return false;
+        }
+        long brokerTimeMs = reading.getResult();
+        reading = null;
+        return timestampMs > brokerTimeMs + TaskTime.MAX_LEAD_MS;
+    }
+}
