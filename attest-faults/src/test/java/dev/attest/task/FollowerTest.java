@@ -1,21 +1,21 @@
 package dev.attest.task;
 
-import dev.attest.store.WriteBuffer;
-import dev.attest.store.StoreDefinition;
-import dev.attest.commit.Participant;
-import java.util.List;
-import java.util.UUID;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.changelog.Changelog;
+import dev.attest.commit.Participant;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.Barriers;
 import dev.attest.protocol.Follower;
 import dev.attest.protocol.PendingBarrier;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
+import dev.attest.store.WriteBuffer;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FollowerTest extends LocalCopyTestBase {

@@ -1,8 +1,8 @@
 package dev.attest.task;
 
-import dev.attest.changelog.CommitMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.changelog.CommitMemory;
 import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Participant;
 import dev.attest.control.ControlReader;

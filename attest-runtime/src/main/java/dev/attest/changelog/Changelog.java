@@ -1,17 +1,18 @@
 package dev.attest.changelog;
 
-import java.util.function.Supplier;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitHeader;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One task's changelog partition, with the means to reach it. */
-public record Changelog(TopicPartition partition, Log log, LogReader reader, Scheduling scheduling, Supplier<CommitMemory> memory) {
+public record Changelog(
+        TopicPartition partition, Log log, LogReader reader, Scheduling scheduling, Supplier<CommitMemory> memory) {
     /** Creates one whose readers share their memory with no others. */
     public Changelog(TopicPartition partition, Log log, LogReader reader, Scheduling scheduling) {
         this(partition, log, reader, scheduling, () -> new CommitMemory(() -> false));

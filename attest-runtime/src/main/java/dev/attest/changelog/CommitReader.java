@@ -219,7 +219,8 @@ public final class CommitReader implements AutoCloseable {
         }
         int start = records.getValueStart(index);
         try {
-            if (!pollMemory(CommitRecordDecoder.estimateRecordBytes(new ByteReader(records.getArray(), start, start + length)))) {
+            if (!pollMemory(CommitRecordDecoder.estimateRecordBytes(
+                    new ByteReader(records.getArray(), start, start + length)))) {
                 isWaitingForMemory = true;
                 resumeOffset = offset;
                 position = Math.max(firstOffset, offset);

@@ -1,11 +1,11 @@
 package dev.attest.commit;
 
-import dev.attest.store.SweepBudget;
 import dev.attest.log.LogReader;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.SweepBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

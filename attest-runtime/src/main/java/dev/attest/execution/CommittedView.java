@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.ReadOnlyKeyValueStore;
@@ -10,10 +9,10 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.KeyValueReader;
+import dev.attest.store.ScanPage;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

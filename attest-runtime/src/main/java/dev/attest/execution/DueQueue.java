@@ -1,10 +1,8 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 

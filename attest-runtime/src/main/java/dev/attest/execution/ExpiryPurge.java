@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
 import java.util.List;
 import java.util.Map;
 
@@ -66,9 +66,6 @@ final class ExpiryPurge {
         long stepMs = nextKey == null && from.length == 0 ? passMs : Math.min(passMs, (long) remainderMs);
         remainderMs %= 1;
         long dueMs = Math.max(Math.min(TimePrefix.getTimeMs(cursor), nowMs), nowMs - passMs) + stepMs;
-        queue.put(
-                TimePrefix.prepend(
-                        dueMs, nextKey == null ? Scans.FIRST_KEY : nextKey),
-                new byte[0]);
+        queue.put(TimePrefix.prepend(dueMs, nextKey == null ? Scans.FIRST_KEY : nextKey), new byte[0]);
     }
 }

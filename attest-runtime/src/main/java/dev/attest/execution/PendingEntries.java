@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -63,7 +63,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         ScanPage page = scanStore(from, to, limit, maxValueBytes);
         overlayWrites(page.entries(), from, page.nextKey() == null ? to : page.nextKey(), maxValueBytes, entries);
         return entries.size() > limit
-                ? new ScanPage(entries.subList(0, limit), Scans.getSuccessor(entries.get(limit - 1).getKey()))
+                ? new ScanPage(
+                        entries.subList(0, limit),
+                        Scans.getSuccessor(entries.get(limit - 1).getKey()))
                 : new ScanPage(entries, page.nextKey());
     }
 

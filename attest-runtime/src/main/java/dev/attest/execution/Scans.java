@@ -1,9 +1,8 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueReader;
+import dev.attest.store.ScanPage;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Spliterator;
 import java.util.Spliterators;
@@ -58,7 +57,8 @@ final class Scans {
         }
         boolean isEmpty = to != null && Arrays.compareUnsigned(from, to) >= 0;
         var entries = new Spliterators.AbstractSpliterator<T>(Long.MAX_VALUE, Spliterator.ORDERED) {
-            private ScanPage page = isEmpty ? ScanPage.EMPTY : store.scanPage(from, to, firstPageSize, Integer.MAX_VALUE);
+            private ScanPage page =
+                    isEmpty ? ScanPage.EMPTY : store.scanPage(from, to, firstPageSize, Integer.MAX_VALUE);
             private int pageSize = firstPageSize;
             private int readCount;
             private int index;

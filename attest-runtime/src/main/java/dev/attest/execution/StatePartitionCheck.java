@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import dev.attest.api.Application;
 import dev.attest.api.PartitionCheck;
 import dev.attest.api.Partitioner;
@@ -11,6 +10,7 @@ import dev.attest.program.LogQueries;
 import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Request;
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Iterator;

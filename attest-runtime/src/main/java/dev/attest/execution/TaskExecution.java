@@ -273,7 +273,8 @@ final class TaskExecution implements Execution {
                 idleTime != null && isCaughtUp() ? idleTime.pollTimeMs(dueWork.findNextHandlerTimeMs()) : IdleTime.NONE;
         if (timeMs != IdleTime.NONE && timeMs > TimeJumpCheck.computeLimitMs(scope.getTime(), clock)) {
             // This time has passed whichever clock is right.
-            timeMs = clock.getEpochMs() - Objects.requireNonNull(application.maxIdleDelay()).toMillis();
+            timeMs = clock.getEpochMs()
+                    - Objects.requireNonNull(application.maxIdleDelay()).toMillis();
         }
         if (timeMs <= scope.getTime().getStreamTimeMs()) {
             return false;

@@ -50,8 +50,9 @@ final class TimeJumpCheck {
     PendingAnswerException createWait(long timestampMs) {
         reading = null;
         return new PendingAnswerException(
-                "a correction of the brokers' clock or this worker's: its timestamp " + Instant.ofEpochMilli(timestampMs)
-                        + " is valid by the former, but the latter was at " + Instant.ofEpochMilli(clock.getEpochMs()),
+                "a correction of the brokers' clock or this worker's: its timestamp "
+                        + Instant.ofEpochMilli(timestampMs) + " is valid by the former, but the latter was at "
+                        + Instant.ofEpochMilli(clock.getEpochMs()),
                 () -> !isDisputed(timestampMs) || pollInvalid(timestampMs),
                 Stall.Cause.CLOCK_DISAGREEMENT);
     }

@@ -1,6 +1,5 @@
 package dev.attest.protocol;
 
-import dev.attest.store.CommitHeader;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
@@ -11,6 +10,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
@@ -206,9 +206,7 @@ public final class Follower implements AutoCloseable {
             } else {
                 store.apply(commit);
                 appliedCount++;
-                if (rebuildEnd != null
-                        && commit.record().getHeader().sequence()
-                                >= rebuildEnd.sequence()) {
+                if (rebuildEnd != null && commit.record().getHeader().sequence() >= rebuildEnd.sequence()) {
                     rebuildEnd = null;
                 }
             }

@@ -102,7 +102,8 @@ final class ActiveTask implements Participant {
         buffer = AgreedStores.mapNames(state.takeBuffer(), agreement);
         buffer.setSweepBudget(host.getCommitCycle().getSweepBudget());
 
-        Changelog source = new Changelog(changelog, context.log(), host.getChangelogReader(), host, host::getCommitMemory);
+        Changelog source =
+                new Changelog(changelog, context.log(), host.getChangelogReader(), host, host::getCommitMemory);
         repair = new ChangelogRepair(state, source, context, host);
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());

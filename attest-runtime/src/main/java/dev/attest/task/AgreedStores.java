@@ -1,6 +1,5 @@
 package dev.attest.task;
 
-import dev.attest.store.SweepBudget;
 import dev.attest.control.Agreement;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitHeader;
@@ -11,6 +10,7 @@ import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
+import dev.attest.store.SweepBudget;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.WindowedSetReader;

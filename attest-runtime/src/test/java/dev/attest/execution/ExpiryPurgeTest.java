@@ -1,11 +1,10 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -114,7 +113,11 @@ class ExpiryPurgeTest {
                     .map(Map.Entry::copyOf)
                     .toList();
             scannedCount += page.size();
-            return new ScanPage(page, page.size() < limit ? null : Scans.getSuccessor(page.get(limit - 1).getKey()));
+            return new ScanPage(
+                    page,
+                    page.size() < limit
+                            ? null
+                            : Scans.getSuccessor(page.get(limit - 1).getKey()));
         }
 
         @Override

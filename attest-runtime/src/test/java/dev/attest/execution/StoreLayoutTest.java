@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import dev.attest.store.ScanPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
@@ -10,11 +9,11 @@ import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;

@@ -1,11 +1,11 @@
 package dev.attest.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.NameCache;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of commit records, in changelog order. */
@@ -76,7 +76,8 @@ public final class CommitRecordDecoder {
             nextRemainingCount = remainingCount - 1;
             return null;
         }
-        ByteWriter body = new ByteWriter(slices.stream().mapToInt(slice -> slice.length).reduce(0, Math::addExact));
+        ByteWriter body =
+                new ByteWriter(slices.stream().mapToInt(slice -> slice.length).reduce(0, Math::addExact));
         slices.forEach(slice -> body.writeBytes(slice, 0, slice.length));
         slices.clear();
         ByteReader joined = new ByteReader(body.getArray(), 0, body.getLength());

@@ -6,18 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.api.Application;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
+import dev.attest.api.TimerSpec;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.runtime.Clock;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,10 +78,33 @@ class ClusterChangeTest {
         setFastClocks.run();
         appendInput(0, "a", nowMs + 192 * HOUR_MS);
         assertThat(readResults(0)).containsExactly("a=1@" + nowMs);
-        assertThat(worker.getStatus().report().copies()).anyMatch(copy -> copy.stall() != null && copy.stall().cause().name().equals("CLOCK_DISAGREEMENT"));
+        assertThat(worker.getStatus().report().copies())
+                .anyMatch(copy ->
+                        copy.stall() != null && copy.stall().cause().name().equals("CLOCK_DISAGREEMENT"));
 
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs());
         assertThat(readResults(0)).containsExactly("a=1@" + nowMs, "a=2@" + nowMs);
+    }
+
+    @Test
+    void idleTimeDoesNotFollowFastBrokers() {
+        TimerSpec<String> timers = TimerSpec.of("timers", Serdes.String());
+        Application application = Application.builder()
+                .addOutput(Fixtures.OUTPUT, Partitioning.SAME_AS_INPUT)
+                .addInput(
+                        Fixtures.INPUT,
+                        task -> record -> task.getTimers(timers).schedule("a", record.getTimestampMs() + 24 * HOUR_MS))
+                .addTimers(
+                        timers,
+                        task -> (key, timeMs) -> task.getOutput(Fixtures.OUTPUT).emit(key, "fired"))
+                .advanceTimeWhenIdle(Duration.ofSeconds(1))
+                .build();
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 192 * HOUR_MS);
+        startWorker(new ApplicationProgram(application, TestDriver.APPLICATION_ID), 0);
+        appendInput(0, "a", scheduler.getEpochMs());
+        assertThat(readResults(0)).isEmpty();
+        workerOffsetMs = 25 * HOUR_MS;
+        assertThat(readResults(0)).containsExactly("fired");
     }
 
     @Test
@@ -169,6 +195,10 @@ class ClusterChangeTest {
                         })
                         .build(),
                 TestDriver.APPLICATION_ID);
+        return startWorker(program, index);
+    }
+
+    private DriverWorker startWorker(ApplicationProgram program, int index) {
         if (index == 0) {
             cluster.createTopics(program.getTopics(), PARTITION_COUNT, 1 << 20);
         }

@@ -4,24 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
-import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.runtime.Clock;
-import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The sweeps of all tasks share one budget per transaction. */
 class TransactionSweepTest {
@@ -40,9 +31,13 @@ class TransactionSweepTest {
                     .addInput(Fixtures.INPUT, task -> record -> {
                         var table = task.getKeyValueStore(Fixtures.TABLE);
                         if (record.requireKey().equals("count")) {
-                            task.getOutput(Fixtures.OUTPUT).emit("count", Long.toString(table.scan(null, null).count()));
+                            task.getOutput(Fixtures.OUTPUT)
+                                    .emit(
+                                            "count",
+                                            Long.toString(table.scan(null, null).count()));
                         } else {
-                            IntStream.range(0, KEY_COUNT).forEach(key -> table.put("key-" + key, "x".repeat(VALUE_BYTES)));
+                            IntStream.range(0, KEY_COUNT)
+                                    .forEach(key -> table.put("key-" + key, "x".repeat(VALUE_BYTES)));
                         }
                     })
                     .build(),
@@ -60,21 +55,24 @@ class TransactionSweepTest {
 
         assertThat(countChangelogBytes() - filledBytes).isBetween((long) VALUE_BYTES, 5L * VALUE_BYTES);
         // The scan has several pages.
-        assertThat(cluster.getPartition(new TopicPartition(Fixtures.OUTPUT.name(), 0)).readCommitted(0))
+        assertThat(cluster.getPartition(new TopicPartition(Fixtures.OUTPUT.name(), 0))
+                        .readCommitted(0))
                 .map(record -> new String(record.value(), UTF_8))
                 .containsExactly(Integer.toString(KEY_COUNT));
     }
 
     private void sendToAllTasks(String key) {
         for (int partition = 0; partition < TASK_COUNT; partition++) {
-            cluster.append(new ProducerRecord<>(Fixtures.INPUT.name(), partition, 1L, key.getBytes(UTF_8), new byte[0]));
+            cluster.append(
+                    new ProducerRecord<>(Fixtures.INPUT.name(), partition, 1L, key.getBytes(UTF_8), new byte[0]));
         }
         scheduler.runFor(5_000);
     }
 
     private long countChangelogBytes() {
         return IntStream.range(0, TASK_COUNT)
-                .mapToObj(partition -> cluster.getPartition(new TopicPartition(program.getTopics().getChangelog(), partition)))
+                .mapToObj(partition -> cluster.getPartition(
+                        new TopicPartition(program.getTopics().getChangelog(), partition)))
                 .flatMap(partition -> partition.readCommitted(0).stream())
                 .mapToLong(record -> record.value() == null ? 0 : record.value().length)
                 .sum();

@@ -58,7 +58,10 @@ class LargeValueTest {
 
         try (StoreProcess rebuilt = new StoreProcess(new SimulatedDisk(2), 2)) {
             log.readFrom(0).forEach(rebuilt.store::apply);
-            assertThat(rebuilt.store.openWriteBuffer(DEFINITIONS).getKeyValueStore("documents").scan(new byte[0], null, KEY_COUNT))
+            assertThat(rebuilt.store
+                            .openWriteBuffer(DEFINITIONS)
+                            .getKeyValueStore("documents")
+                            .scan(new byte[0], null, KEY_COUNT))
                     .hasSize(KEY_COUNT / 2)
                     .allSatisfy(entry -> assertThat(entry.getValue()).isEqualTo(entry.getKey()));
         }
@@ -68,7 +71,8 @@ class LargeValueTest {
     void pageEndsAtItsByteLimitEvenIfValuesAreCutOff() {
         ScanPage page = documents.scanPage(new byte[0], null, 1_000, Long.BYTES);
         assertThat(page.entries()).hasSize(ScanPage.MAX_BYTES / VALUE_BYTES + 1);
-        assertThat(documents.scan(page.nextKey(), null, 1_000, 0)).hasSize(KEY_COUNT - page.entries().size());
+        assertThat(documents.scan(page.nextKey(), null, 1_000, 0))
+                .hasSize(KEY_COUNT - page.entries().size());
     }
 
     private void commitBuffer() {

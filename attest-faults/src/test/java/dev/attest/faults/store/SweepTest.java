@@ -1,8 +1,5 @@
 package dev.attest.faults.store;
 
-import dev.attest.store.SweepBudget;
-import dev.attest.store.ScanPage;
-import dev.attest.store.KeyValueBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,6 +1,5 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.table.MemoryPool;
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
@@ -11,6 +10,7 @@ import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.io.FileSystem;
+import dev.attest.store.table.MemoryPool;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

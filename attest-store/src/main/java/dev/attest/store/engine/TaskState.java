@@ -1,11 +1,11 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.ScanPage;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueReader;
+import dev.attest.store.ScanPage;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskIdentity;

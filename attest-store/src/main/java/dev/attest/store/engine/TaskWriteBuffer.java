@@ -1,6 +1,5 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.SweepBudget;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
@@ -11,6 +10,7 @@ import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
+import dev.attest.store.SweepBudget;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.WriteBuffer;

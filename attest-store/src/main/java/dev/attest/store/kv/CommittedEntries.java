@@ -1,8 +1,8 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.ScanPage;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.KeyValueReader;
+import dev.attest.store.ScanPage;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
@@ -12,7 +12,6 @@ import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 

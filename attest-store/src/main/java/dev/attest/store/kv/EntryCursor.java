@@ -70,7 +70,8 @@ abstract class EntryCursor {
         while (limit > 0 && advance() && (to == null || compareKey(to) < 0)) {
             if (!isTombstone()) {
                 byte[] key = copyKey();
-                entries.add(Map.entry(key, Arrays.copyOfRange(array, keyEnd, keyEnd + Math.min(valueLength, maxValueBytes))));
+                entries.add(Map.entry(
+                        key, Arrays.copyOfRange(array, keyEnd, keyEnd + Math.min(valueLength, maxValueBytes))));
                 byteCount += getContentLength();
                 if (entries.size() == limit || byteCount >= ScanPage.MAX_BYTES) {
                     return new ScanPage(entries, Arrays.copyOf(key, key.length + 1));

@@ -249,7 +249,8 @@ public final class KeyValueTable implements Table {
         ByteWriter entries = new ByteWriter((int) getOpenBytes());
         SweepState next = getLayers().seal(entries, open -> {
             int deltaBytes = entries.getLength();
-            open.advanceSweep(context, commit, committed, otherBytes + deltaBytes, windowStartSequence, maxSweptBytes, entries);
+            open.advanceSweep(
+                    context, commit, committed, otherBytes + deltaBytes, windowStartSequence, maxSweptBytes, entries);
             sweptBytes = entries.getLength() - deltaBytes;
         });
         if (commit.version() == FormatVersion.V1 || next.content.entryCount > 0 || entries.getLength() > 0) {

@@ -1,8 +1,8 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.ScanPage;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.RebuildStart;
+import dev.attest.store.ScanPage;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
@@ -87,8 +87,7 @@ final class UncommittedLayers implements KeyValueBuffer {
         if (limit <= 0 || start == null || (to != null && Arrays.compareUnsigned(start, to) >= 0)) {
             return ScanPage.EMPTY;
         }
-        ScanPage page =
-                committed.openLatestCursor(start, to).collectEntries(to, limit, maxValueBytes);
+        ScanPage page = committed.openLatestCursor(start, to).collectEntries(to, limit, maxValueBytes);
         if (!startsInEmptyRange) {
             emptyFrom = from.clone();
         }
