@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -100,7 +102,14 @@ class LateRequestIT {
             job.checkResults();
             assertThat(worker.stop()).isZero();
             job.sendEvents(1_000);
-            try (ProxyRule responses = brokers.proxy().addRule(Action.DROP_RESPONSE, selectRequests(ApiKeys.END_TXN))) {
+            // During a slow acquisition, a producer commits an empty transaction first.
+            Set<String> writingClientIds = ConcurrentHashMap.newKeySet();
+            try (ProxyRule responses = brokers.proxy().addRule(Action.DROP_RESPONSE, request -> {
+                if (selectRequests(ApiKeys.PRODUCE).test(request)) {
+                    writingClientIds.add(request.clientId());
+                }
+                return selectRequests(ApiKeys.END_TXN).test(request) && writingClientIds.contains(request.clientId());
+            })) {
                 worker.start();
                 waitUntil("repeated commit requests", () -> responses.getMatchCount() >= 5);
                 worker.kill();
