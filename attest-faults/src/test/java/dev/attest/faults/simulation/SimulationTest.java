@@ -50,6 +50,8 @@ class SimulationTest {
                 "query answered",
                 "session ended",
                 "claim renewed",
+                "tear repaired in app-changelog",
+                "tear repaired in totals",
                 "worker stopped"));
         TRANSITIONS.forEach(
                 (from, targets) -> targets.forEach(to -> expected.add("transition: " + from + " -> " + to)));
