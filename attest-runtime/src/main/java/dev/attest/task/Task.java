@@ -6,6 +6,7 @@ import dev.attest.commit.Session;
 import dev.attest.control.Agreement;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.PublishedOffset;
@@ -251,7 +252,10 @@ public final class Task {
     /** The claim tells the previous owner to stop, so it waits until this copy could run at once. */
     private static boolean isReadyForHandover(Following following) {
         Follower follower = following.follower();
-        return following instanceof Standby ? follower.getLag() <= CopyReport.MAX_CAUGHT_UP_LAG : follower.isCaughtUp();
+        return follower.getStall() == null
+                && (following instanceof Standby
+                        ? follower.getLag() <= CopyReport.MAX_CAUGHT_UP_LAG
+                        : follower.isCaughtUp());
     }
 
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
@@ -317,7 +321,9 @@ public final class Task {
             return leavePhase(null, host);
         }
         VerifiedState state = verifier.poll(agreement.listStoredStores());
-        if (verifier.hasAppendedBarrier() || verifier.getClaim().isAwaitingRelease()) {
+        if ((verifier.hasAppendedBarrier()
+                        && !Cursor.Stall.hasLeader(verifier.getFollower().getStall()))
+                || verifier.getClaim().isAwaitingRelease()) {
             reporter.markProgress();
         } else {
             reporter.markWaiting(host.getNowMs());
@@ -350,7 +356,8 @@ public final class Task {
             return leavePhase(null, host);
         }
         // Moving tasks off a disk that is only slow would overload the next one.
-        if (task.processInput() || copy.pollDiskProgress()) {
+        if ((task.processInput() || copy.pollDiskProgress())
+                && !task.getExecution().hasFailingFetch()) {
             reporter.markProgress();
         } else {
             reporter.markWaiting(host.getNowMs());

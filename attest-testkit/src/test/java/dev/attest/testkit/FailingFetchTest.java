@@ -1,0 +1,78 @@
+package dev.attest.testkit;
+
+import static dev.attest.testkit.Fixtures.INPUT;
+import static dev.attest.testkit.Fixtures.OUTPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Application;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Processors;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.store.FeatureLevel;
+import dev.attest.task.CopyReport;
+import dev.attest.testkit.simulation.Route;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** One worker's fetches fail, while the broker answers all its other requests. */
+class FailingFetchTest {
+    private final Deployment deployment = new Deployment(1, "input", "output");
+    private final DriverWorker owner;
+    private final DriverWorker other;
+
+    FailingFetchTest() {
+        deployment.deploy(
+                Application.builder()
+                        .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                        .addInput(INPUT, Processors.forward(OUTPUT))
+                        .build(),
+                0,
+                1);
+        deployment.settle();
+        int ownerIndex = deployment
+                        .readControl()
+                        .getTask(0)
+                        .isOwner(deployment.getWorker(0).getStatus().id())
+                ? 0
+                : 1;
+        owner = deployment.getWorker(ownerIndex);
+        other = deployment.getWorker(1 - ownerIndex);
+    }
+
+    @Test
+    void taskMovesToAWorkerThatCanFetchItsInput() {
+        blockFetches(owner, "input");
+        deployment.sendToAll("input", "a", 0);
+        deployment.scheduler.runFor(25_000);
+        assertThat(deployment.readValues("output", 0)).containsExactly("a");
+    }
+
+    @Test
+    void standbyThatCannotFetchIsNotCaughtUp() {
+        // Without heartbeats, the coordinator leaves this placement alone.
+        deployment
+                .cluster
+                .getPartition(Deployment.INTERNAL_TOPICS.getHeartbeat())
+                .beginOutage();
+        deployment.scheduler.runFor(5_000);
+        var unused = new ControlWriter(
+                        deployment.cluster.connect(),
+                        Deployment.INTERNAL_TOPICS.getControl(),
+                        () -> FeatureLevel.LATEST)
+                .append(new ControlRecord.Placement(
+                        0, owner.getStatus().id(), List.of(other.getStatus().id()), List.of()));
+        deployment.settle();
+        assertThat(other.getStatus().report().copies()).anyMatch(CopyReport::isCaughtUpStandby);
+        blockFetches(other, Deployment.INTERNAL_TOPICS.getChangelog());
+        deployment.settle();
+        assertThat(other.getStatus().report().copies()).noneMatch(CopyReport::isCaughtUpStandby);
+    }
+
+    private static void blockFetches(DriverWorker worker, String topic) {
+        worker.getLog()
+                .getConnection()
+                .setRoutesDown(new Route(Route.Kind.FETCH, new TopicPartition(topic, 0))::equals);
+    }
+}
