@@ -12,3 +12,5 @@ group offsets.
 **Test.** `RestoreIT.incompleteBackupIsRefusedUntilItsLastFileIsImported`, `ExportSourceIT`.
 
 **Cost.** A restore reads each file once more. Edited backup files are refused.
+
+`attest get` also answered from such a changelog. It now fails for a halted task whose group offsets are ahead.

@@ -11,3 +11,6 @@ right one is imported, and so is a second partitioner for one backup.
 **Test.** `RestoreIT.otherPartitionCountAddsTheTotalsOfAMerchantInTwoTasks`, `RestoredTotalTest`.
 
 **Cost.** Such a backup of 0.2.0 restores only with its own partition count.
+
+The tester's script now ends without a verdict: its second import, with another partitioner, halts the old application.
+A copy that runs the old application with `--partitioner any` gave 400 right totals of 400.

@@ -78,9 +78,13 @@ public final class GetCommand implements Callable<Integer> {
                 KafkaLog.connect(config, config.getApplicationId()),
                 config.getApplicationId(),
                 BlockingScheduling::new)) {
-            List<Integer> partitions = listPartitions(source, program.getTopics());
+            ControlSnapshot control = readControlTopic(source, program.getTopics());
+            List<Integer> partitions = listPartitions(source, control);
             List<QueryResult<SortedMap<String, Total>>> results = new ArrayList<>();
             for (int partition : partitions) {
+                if (control != null) {
+                    StaleStateCheck.requireLastCommit(source, control, partition);
+                }
                 KeyValueReplay replay = replayTotals(source, partition);
                 CommittedState state = program.openCommittedState(replay, replay.getLastCommit());
                 SortedMap<String, Total> totals = Payments.readTotals(state, merchant);
@@ -102,7 +106,7 @@ public final class GetCommand implements Callable<Integer> {
         }
     }
 
-    private List<Integer> listPartitions(ChangelogSource source, Topics topics) {
+    private List<Integer> listPartitions(ChangelogSource source, @Nullable ControlSnapshot control) {
         int partitionCount = source.getPartitionCount();
         if (givenPartition != null && (givenPartition < 0 || givenPartition >= partitionCount)) {
             throw new IllegalArgumentException(
@@ -111,14 +115,13 @@ public final class GetCommand implements Callable<Integer> {
         if (givenPartition != null && !isSearch) {
             return List.of(givenPartition);
         }
-        Partitioner hash = isSearch ? null : findPartitioner(source, topics);
+        Partitioner hash = isSearch || control == null ? null : findPartitioner(source, control.getView());
         return hash == null
                 ? IntStream.range(0, partitionCount).boxed().toList()
                 : List.of(hash.selectPartition(merchant.getBytes(StandardCharsets.UTF_8), partitionCount));
     }
 
-    /** Returns a hash that agrees with every merchant of the application, or null if none is known to. */
-    private static @Nullable Partitioner findPartitioner(ChangelogSource source, Topics topics) {
+    private static @Nullable ControlSnapshot readControlTopic(ChangelogSource source, Topics topics) {
         if (source.getLog()
                 .describeTopics(List.of(topics.getControl().topic()))
                 .join()
@@ -126,7 +129,11 @@ public final class GetCommand implements Callable<Integer> {
                 .isEmpty()) {
             return null;
         }
-        ControlView control = new ControlSnapshot(source.getLog(), topics).getView();
+        return new ControlSnapshot(source.getLog(), topics);
+    }
+
+    /** Returns a hash that agrees with every merchant of the application, or null if none is known to. */
+    private static @Nullable Partitioner findPartitioner(ChangelogSource source, ControlView control) {
         Agreement agreement = control.getAgreement();
         if (agreement == null || agreement.getDefinition().partitioner() == Partitioner.ANY) {
             return null;

@@ -58,6 +58,7 @@ class ExportSourceIT {
     @Test
     void refusesARecreatedChangelog() {
         try (var application = startWithOnePayment("recreated")) {
+            application.waitForPublishedOffset(1);
             application.stopWorker();
             ClusterAdmin.getResult(cluster.getAdmin()
                     .deleteTopics(List.of("recreated-changelog"))
@@ -65,6 +66,8 @@ class ExportSourceIT {
             cluster.createTopic("recreated-changelog", 1);
 
             assertThat(runExport(application).requireExitCode(1)).contains("was recreated");
+            assertThat(application.getJob().runCommand("get", "m").requireExitCode(1))
+                    .contains("lacks the commit of offset 1");
         }
     }
 

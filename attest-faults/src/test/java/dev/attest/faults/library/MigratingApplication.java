@@ -1,9 +1,13 @@
 package dev.attest.faults.library;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
@@ -20,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A payments application with one worker and its own output. Several can share an input. */
@@ -59,6 +64,17 @@ final class MigratingApplication implements AutoCloseable {
         command.add("--state-directory=" + job.getStateDirectory(0));
         worker = cluster.startProcess(
                 job.getApplicationId() + "-" + startCount++, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1"));
+    }
+
+    /** Waits until the application's consumer group has {@code offset} in partition 0 of the input. */
+    void waitForPublishedOffset(long offset) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(ClusterAdmin.getResult(cluster.getAdmin()
+                                .listConsumerGroupOffsets(job.getApplicationId())
+                                .partitionsToOffsetAndMetadata()))
+                        .hasEntrySatisfying(
+                                new TopicPartition(inputTopic, 0),
+                                published -> assertThat(published.offset()).isEqualTo(offset)));
     }
 
     String readWorkerLog() {

@@ -180,13 +180,7 @@ class RestoreIT {
             source.importTotals("m,EUR,1000,1").requireExitCode(0);
             source.sendPayment(null, "m", "later", 1);
             target.importFiles(backup.listFiles("")).requireExitCode(0);
-            await().atMost(MigratingApplication.TIMEOUT)
-                    .until(() -> ClusterAdmin.getResult(cluster.getAdmin()
-                                            .listConsumerGroupOffsets("decided")
-                                            .partitionsToOffsetAndMetadata())
-                                    .get(new TopicPartition("decided-input", 0))
-                                    .offset()
-                            == 2);
+            source.waitForPublishedOffset(2);
             source.stopWorker();
 
             assertThat(target.cutOver(backup, "--start-from-group=decided").requireExitCode(1))

@@ -1,0 +1,35 @@
+package dev.attest.cli.state;
+
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import org.apache.kafka.common.TopicPartition;
+
+/** Keeps a command from answering out of a changelog that has lost commits. */
+final class StaleStateCheck {
+    private StaleStateCheck() {}
+
+    /** Throws if the task is halted, and the consumer group is ahead of its changelog. */
+    static void requireLastCommit(ChangelogSource source, ControlSnapshot control, int partition) {
+        String haltReason = control.findHaltReason(partition);
+        if (haltReason == null) {
+            return;
+        }
+        var offsets = source.getLog()
+                .fetchPublishedOffsets(control.listPinnedTopics().stream()
+                        .map(topic -> new TopicPartition(topic, partition))
+                        .toList())
+                .join();
+        CommittedRecord last = source.findConfirmedCommit(partition);
+        InputProgress progress =
+                last == null ? InputProgress.INITIAL : last.record().getHeader().progress();
+        offsets.forEach((input, published) -> {
+            InputPosition position = progress.positions().get(input.topic());
+            if (published.offset() > (position == null ? 0 : Math.max(0, position.offset()))) {
+                throw new IllegalStateException("the changelog lacks the commit of offset " + published.offset()
+                        + " of " + input + ", and the task is halted, because " + haltReason + ". See docs/runbook.md");
+            }
+        });
+    }
+}
