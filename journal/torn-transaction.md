@@ -27,7 +27,7 @@ last commit *marker* end the search, but a session's two producers deliver their
 | Process the input again and drop the results that exist | A second run need not give the same results |
 | Halt when a marker is deleted | An idle task would halt once retention has passed its last commit |
 
-**Tests.** `TornTransactionTest`, the simulation's `TORN_TRANSACTION`, and four cases of `UnreplicatedCoordinatorIT` on three
+**Tests.** `TornTransactionTest`, `TornRepartitionTest`, the simulation's `TORN_TRANSACTION`, and four cases of `UnreplicatedCoordinatorIT` on three
 brokers. Before the prevention was added, the tester's case tore the transaction in each direction, and the repair gave 40 results.
 
 ## Cost

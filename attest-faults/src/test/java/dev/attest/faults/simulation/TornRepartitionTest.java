@@ -1,0 +1,69 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.invariant.ExactlyOnce;
+import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
+import dev.attest.faults.simulation.workload.OrdersWorkload;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Tears the transactions of a job whose tasks all write to each partition of a repartition topic. */
+class TornRepartitionTest extends LoadedFleetTestBase {
+    private static final int PARTITION_COUNT = 3;
+
+    private History history;
+    private LogObserver observer;
+
+    @Override
+    void prepareEnvironment() {
+        environment = new Environment(
+                scheduler,
+                environment.scenario(),
+                new SimulatedCluster(scheduler),
+                new OrdersWorkload(scheduler),
+                recorder);
+        environment.cluster().createTopics(environment.getTopics(), PARTITION_COUNT, 1 << 20);
+        history = new History(environment.workload(), PARTITION_COUNT);
+        observer = new LogObserver(environment, history);
+        environment.cluster().setListener(observer);
+        recorder.addInvariant(new ExactlyOnce(history));
+        recorder.addInvariant(new HaltsOnlyOnDamage());
+    }
+
+    @Test
+    void everyOutputIsRepairedWithExactlyTheRecordsOfItsTask() {
+        Set<String> notes = new HashSet<>();
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.Noted noted) {
+                notes.add(noted.name());
+            }
+        });
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+
+        for (int index = 0; index < 200; index++) {
+            long salt = environment.drawSeed();
+            environment
+                    .cluster()
+                    .getTransactionLog()
+                    .tearTransaction(new SimulatedTransactionLog.Conflict(
+                            index % 2 == 0,
+                            partition -> new SplittableRandom(salt + partition.hashCode()).nextBoolean()));
+            runFor(500);
+        }
+        environment.cluster().getTransactionLog().cancelTears();
+        producer.stop();
+        producer.appendToAll();
+        runFor(60_000);
+
+        assertThat(observer.hasTornTransaction()).isFalse();
+        assertThat(history.getUnprocessedCount()).isZero();
+        assertThat(environment.getTopics().outputs()).allMatch(topic -> notes.contains("tear repaired in " + topic));
+    }
+}
