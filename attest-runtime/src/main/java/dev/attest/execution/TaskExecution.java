@@ -189,7 +189,12 @@ final class TaskExecution implements Execution {
             longest = selectLonger(longest, input.getQueue().findStall(nowMs));
         }
         for (MergeGroup group : groups) {
-            longest = selectLonger(longest, group.findStall(nowMs));
+            Stall wait = group.findStall(nowMs);
+            if (wait != null && wait.cause() == Stall.Cause.UPGRADE_PENDING) {
+                // A held input has waited longer, for this reason.
+                return wait;
+            }
+            longest = selectLonger(longest, wait);
         }
         return longest;
     }

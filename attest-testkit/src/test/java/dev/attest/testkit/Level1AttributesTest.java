@@ -10,6 +10,7 @@ import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.control.ControlRecord;
+import dev.attest.runtime.Stall;
 import java.time.Duration;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,9 @@ class Level1AttributesTest {
         deployment.deploy(application, 0);
         deployment.sendToAll("input", "a", 1);
         deployment.settle();
+        assertThat(deployment.getWorker(0).getStatus().report().copies())
+                .extracting(copy -> copy.stall() == null ? null : copy.stall().cause())
+                .containsOnly(Stall.Cause.UPGRADE_PENDING);
         var unusedRelease = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
         deployment.settle();
     }
