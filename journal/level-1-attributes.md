@@ -8,6 +8,6 @@
 
 **Rejected.** Storing them as positions of invented topics, which older releases would take for inputs.
 
-**Test.** `Level1AttributesTest`.
+**Test.** `Level1AttributesTest`. The original cases now wait at level 1. Copies that expect the wait and then raise the level pass.
 
 **Cost.** Such an input stands still until the upgrade from 0.1.0 is complete. A job whose only timed inputs are repartition stages does not wait, because its stream time comes from the untimed input. At level 1, a restart still sets its store's time to that of the next record or the stream time, whichever is later.
