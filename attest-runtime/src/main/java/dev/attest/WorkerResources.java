@@ -24,8 +24,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The real log, state directory and background threads of one worker. */
 record WorkerResources(
@@ -36,11 +39,19 @@ record WorkerResources(
         PeerNetwork peers,
         TransferSettings transferSettings)
         implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerResources.class);
+    private static final long CLOSE_TIMEOUT_MS = 10_000;
+
     /** Opens the log and the directory in parallel: both are on the path from a restart to its first result. */
     static WorkerResources open(AttestConfig config, Topics topics) {
         StoreOptions options = config.createStoreOptions();
         ExecutorService background = Executors.newFixedThreadPool(
-                options.maxConcurrentMerges() + 1 + config.getWorkerSettings().threadCount(), createThreadFactory());
+                Math.max(
+                        options.getMinBackgroundThreadCount(),
+                        options.maxConcurrentMerges()
+                                + 1
+                                + config.getWorkerSettings().threadCount()),
+                createThreadFactory());
         CompletableFuture<Log> log = CompletableFuture.supplyAsync(() -> KafkaLog.open(config, topics), background);
         StateDirectory directory = null;
         try {
@@ -73,11 +84,31 @@ record WorkerResources(
 
     @Override
     public void close() {
-        try (directory) {
+        try {
             peers.close();
             log.close();
         } finally {
-            background.shutdown();
+            closeDirectory();
+        }
+    }
+
+    /** Closing waits for running jobs, which hang with the disk. The directory stays locked until they end. */
+    private void closeDirectory() {
+        boolean isClosed = CompletableFuture.supplyAsync(
+                        () -> {
+                            try (directory) {
+                                return true;
+                            } finally {
+                                background.shutdown();
+                            }
+                        },
+                        job -> createThreadFactory().newThread(job).start())
+                .completeOnTimeout(false, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
+        if (!isClosed) {
+            LOGGER.warn(
+                    "The worker stops with its state directory open: the disk has not answered for {} ms",
+                    CLOSE_TIMEOUT_MS);
         }
     }
 

@@ -135,4 +135,9 @@ public record StoreOptions(
                 sweepSlackBytes,
                 maxIndexBytes);
     }
+
+    /** Returns the size of an executor in which other jobs always leave a thread to checkpoints. */
+    public int getMinBackgroundThreadCount() {
+        return maxConcurrentMerges + 5;
+    }
 }

@@ -40,7 +40,12 @@ final class BackgroundJob implements Runnable, JobContext {
             }
         } catch (RuntimeException | Error e) {
             failure = e;
+            List<BlockFileWriter> unusedWriters = List.copyOf(writers);
             closeFiles();
+            if (e instanceof RuntimeException) {
+                // On a full disk, the checkpoints of other tasks need this space.
+                unusedWriters.forEach(BlockFileWriter::deleteFile);
+            }
         } finally {
             isDone = true;
             doneAction.run();

@@ -49,6 +49,8 @@ final class JobQueue {
     private final TrackingExecutor trackingExecutor;
     private final List<Lane> lanes;
     private final int maxDeferrableCount;
+    private final int maxNonCheckpointCount;
+    private int nonCheckpointCount;
     private int deferrableCount;
     private boolean isRecovering;
     private long refillTimeMs = Long.MIN_VALUE;
@@ -58,6 +60,7 @@ final class JobQueue {
         this.executor = executor;
         trackingExecutor = new TrackingExecutor(executor);
         maxDeferrableCount = options.maxConcurrentMerges() + 1;
+        maxNonCheckpointCount = options.getMinBackgroundThreadCount() - 1;
         lanes = Arrays.stream(Priority.values())
                 .map(priority -> createLane(priority, options))
                 .toList();
@@ -142,6 +145,9 @@ final class JobQueue {
     private synchronized @Nullable Entry takeEntry() {
         for (Lane lane : lanes) {
             Priority priority = lane.priority;
+            if (priority != Priority.CHECKPOINT && nonCheckpointCount == maxNonCheckpointCount) {
+                return null;
+            }
             if (priority.isDeferrable() && (isRecovering || deferrableCount == maxDeferrableCount)) {
                 return null;
             }
@@ -159,6 +165,7 @@ final class JobQueue {
     private synchronized void addRunningCount(Priority priority, int count) {
         getLane(priority).runningCount += count;
         deferrableCount += priority.isDeferrable() ? count : 0;
+        nonCheckpointCount += priority == Priority.CHECKPOINT ? 0 : count;
     }
 
     @SuppressWarnings("EnumOrdinal")

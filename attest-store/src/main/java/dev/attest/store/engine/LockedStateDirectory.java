@@ -15,11 +15,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -35,34 +38,29 @@ public final class LockedStateDirectory implements StateDirectory {
     private final SharedResources shared;
     private final Path path;
     private final SplittableRandom random;
-    private final Closeable lock;
+    private final Set<Integer> syncedPartitions = ConcurrentHashMap.newKeySet();
     private final UUID directoryId;
 
     /** The action that closes the store or receiver of each open task. */
     private final Map<Integer, Runnable> openTasks = new TreeMap<>();
 
     private final Map<Integer, LocalTaskStore> preloadedTasks = new ConcurrentSkipListMap<>();
+    private volatile Closeable lock = () -> {};
     private boolean isClosed;
 
     public LockedStateDirectory(
             FileSystem fileSystem, Path path, StoreOptions options, Executor executor, RandomGenerator seedSource) {
         this.path = path.toAbsolutePath();
-        shared = SharedResources.create(fileSystem, options, executor);
+        shared = SharedResources.create(
+                new ReadCheckingFileSystem(fileSystem, this.path.resolve(ID_FILE_NAME)), options, executor);
         random = new SplittableRandom(seedSource.nextLong());
         UUID newId = new UUID(seedSource.nextLong(), seedSource.nextLong());
-        Closeable acquiredLock = null;
+
         try {
-            fileSystem.createDirectories(this.path);
-            acquiredLock = fileSystem.tryLock(this.path.resolve(LOCK_FILE_NAME));
-            if (acquiredLock == null) {
-                throw new StoreException("state directory " + path + " is locked by another worker", null);
-            }
-            lock = acquiredLock;
+            acquireLock();
             directoryId = readOrCreateId(fileSystem, this.path, newId);
         } catch (IOException e) {
-            if (acquiredLock != null) {
-                releaseLock(acquiredLock);
-            }
+            releaseLock();
             throw new StoreException("cannot open state directory " + path + ": " + e, e);
         }
     }
@@ -123,6 +121,7 @@ public final class LockedStateDirectory implements StateDirectory {
 
     @Override
     public TaskStore openTask(TaskIdentity identity) {
+        restoreIfDeleted();
         LocalTaskStore store = preloadedTasks.remove(identity.partition());
         if (store == null || !store.getIdentity().equals(identity)) {
             if (store != null) {
@@ -164,7 +163,7 @@ public final class LockedStateDirectory implements StateDirectory {
     }
 
     private TaskDirectory createTaskDirectory(int partition) {
-        return new TaskDirectory(shared.fileSystem(), path, partition);
+        return new TaskDirectory(shared.fileSystem(), path, partition, syncedPartitions);
     }
 
     private synchronized long drawSeed() {
@@ -198,7 +197,7 @@ public final class LockedStateDirectory implements StateDirectory {
             closeActions = List.copyOf(openTasks.values());
         }
         closeActions.forEach(Runnable::run);
-        releaseLock(lock);
+        releaseLock();
     }
 
     /** The ID only guides placement, so a damaged one is replaced. */
@@ -218,13 +217,45 @@ public final class LockedStateDirectory implements StateDirectory {
                 break;
             }
         }
-        SmallFiles.replaceFile(fileSystem, path, ID_FILE_NAME, (newId + "\n").getBytes(StandardCharsets.US_ASCII));
+        SmallFiles.replaceFile(fileSystem, path, ID_FILE_NAME, encodeId(newId));
         return newId;
     }
 
-    private static void releaseLock(Closeable lock) {
+    /** Creates the directory, its lock and its ID again if they were deleted under this worker. */
+    private synchronized void restoreIfDeleted() {
+        byte[] expectedId = encodeId(directoryId);
         try {
-            lock.close();
+            if (!isClosed
+                    && !Arrays.equals(
+                            expectedId, SmallFiles.readFile(shared.fileSystem(), path.resolve(ID_FILE_NAME)))) {
+                LOG.warn("{} of {} was deleted or changed; locking the directory again", ID_FILE_NAME, path);
+                releaseLock();
+                acquireLock();
+                SmallFiles.replaceFile(shared.fileSystem(), path, ID_FILE_NAME, expectedId);
+            }
+        } catch (IOException e) {
+            throw new StoreException("cannot open state directory " + path + ": " + e, e);
+        }
+    }
+
+    private static byte[] encodeId(UUID id) {
+        return (id + "\n").getBytes(StandardCharsets.US_ASCII);
+    }
+
+    private void acquireLock() throws IOException {
+        shared.fileSystem().createDirectories(path);
+        Closeable acquiredLock = shared.fileSystem().tryLock(path.resolve(LOCK_FILE_NAME));
+        if (acquiredLock == null) {
+            throw new StoreException("state directory " + path + " is locked by another worker", null);
+        }
+        lock = acquiredLock;
+    }
+
+    private void releaseLock() {
+        Closeable heldLock = lock;
+        lock = () -> {};
+        try {
+            heldLock.close();
         } catch (IOException e) {
             LOG.warn("Cannot release the lock of a state directory", e);
         }

@@ -7,6 +7,7 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.table.MemoryAccount;
+import dev.attest.store.table.Table;
 import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,6 +55,7 @@ final class Maintenance {
     private Priority loadPriority = Priority.STANDBY_LOAD;
     private boolean isOwnershipExpected;
     private int nextMergeIndex;
+    private long reservedDiskBytes;
     private CopyRole role = CopyRole.STANDBY;
     private boolean isVerificationAwaited;
     private boolean isIdle;
@@ -150,6 +152,8 @@ final class Maintenance {
         shared.jobs().setRecovering(isDeferred);
         if (role.isOwner() || (role == CopyRole.STANDBY && !isDeferred)) {
             startLoad();
+        } else {
+            state.getStores().forEach(store -> store.table().releaseExcessMemory());
         }
         if (merge == null && (!isDeferred || (isVerificationAwaited && role.isOwner()))) {
             startMerge();
@@ -175,7 +179,7 @@ final class Maintenance {
         publisher.close();
         policy.close();
         flush = null;
-        merge = null;
+        endMerge();
         load = null;
         flushed = null;
         frozen = null;
@@ -267,7 +271,8 @@ final class Maintenance {
                 && (isVerificationAwaited || shared.rebuildingOwnerCount().get() == 0);
         for (int count = flushed.stores().size(); count > 0; count--) {
             nextMergeIndex = (nextMergeIndex + 1) % flushed.stores().size();
-            TableJob tableJob = flushed.stores().get(nextMergeIndex).table().prepareMerge(isComplete);
+            TableJob tableJob =
+                    reserveMerge(flushed.stores().get(nextMergeIndex).table(), isComplete);
             if (tableJob != null) {
                 merge = createJob(List.of(tableJob));
                 shared.jobs()
@@ -278,6 +283,30 @@ final class Maintenance {
                 return;
             }
         }
+    }
+
+    /** Returns a due merge of {@code table} for whose output disk space is now reserved, or null. */
+    private @Nullable TableJob reserveMerge(Table table, boolean isComplete) {
+        TableJob job = table.prepareMerge(isComplete);
+        if (job == null || job.getOutputBytes() == 0) {
+            return job;
+        }
+        long freeBytes = directory.getFreeBytes();
+        long availableBytes = shared.mergeSpace().getAvailableBytes(freeBytes);
+        if (job.getOutputBytes() > availableBytes) {
+            job = table.prepareSmallerMerge(availableBytes);
+        }
+        if (job == null || !shared.mergeSpace().tryReserveBytes(job.getOutputBytes(), freeBytes)) {
+            return null;
+        }
+        reservedDiskBytes = job.getOutputBytes();
+        return job;
+    }
+
+    private void endMerge() {
+        merge = null;
+        shared.mergeSpace().releaseBytes(reservedDiskBytes);
+        reservedDiskBytes = 0;
     }
 
     private void installJobs() {
@@ -294,7 +323,7 @@ final class Maintenance {
         // A merge replaces files that a load can be reading.
         if (merge != null && load == null && installJob(merge)) {
             isChanged |= !canAwaitCheckpoint(merge.tableJobs().get(0));
-            merge = null;
+            endMerge();
         }
         if (isChanged) {
             publisher.stageManifest(describeFiles(Objects.requireNonNull(flushed)));

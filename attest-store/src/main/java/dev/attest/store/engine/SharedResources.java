@@ -11,6 +11,7 @@ record SharedResources(
         StoreOptions options,
         SharedMemory memory,
         JobQueue jobs,
+        MergeSpace mergeSpace,
         AtomicInteger recoveringCount,
         AtomicInteger rebuildingOwnerCount) {
     static SharedResources create(FileSystem fileSystem, StoreOptions options, Executor executor) {
@@ -19,6 +20,7 @@ record SharedResources(
                 options,
                 SharedMemory.divideBudget(options),
                 new JobQueue(executor, options),
+                new MergeSpace(),
                 new AtomicInteger(),
                 new AtomicInteger());
     }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,18 @@ final class TaskDirectory {
     private final FileSystem fileSystem;
     private final Path parent;
     private final Path path;
+    private final int partition;
+    private final Set<Integer> syncedPartitions;
     private volatile boolean isCreated;
 
     TaskDirectory(FileSystem fileSystem, Path applicationDirectory, int partition) {
+        this(fileSystem, applicationDirectory, partition, ConcurrentHashMap.newKeySet());
+    }
+
+    /** {@code syncedPartitions} has the tasks whose visible manifest, or its absence, this process has made durable. */
+    TaskDirectory(FileSystem fileSystem, Path applicationDirectory, int partition, Set<Integer> syncedPartitions) {
+        this.partition = partition;
+        this.syncedPartitions = syncedPartitions;
         this.fileSystem = fileSystem;
         parent = applicationDirectory;
         path = applicationDirectory.resolve(Integer.toString(partition));
@@ -163,6 +173,7 @@ final class TaskDirectory {
 
     /** Publishes a manifest, all of whose files have synced content. */
     void publishManifest(byte[] manifest) {
+        syncedPartitions.remove(partition);
         try {
             createDirectory();
             fileSystem.syncDirectory(path);
@@ -170,6 +181,7 @@ final class TaskDirectory {
         } catch (IOException e) {
             throw describeFailure("publish the manifest", e);
         }
+        syncedPartitions.add(partition);
     }
 
     /** Deletes a file that the durable manifest does not name. */
@@ -183,6 +195,7 @@ final class TaskDirectory {
 
     /** Revokes the manifest, then deletes all files. */
     void wipe() {
+        syncedPartitions.remove(partition);
         try {
             fileSystem.delete(path.resolve(Manifest.FILE_NAME));
         } catch (IOException e) {
@@ -203,12 +216,13 @@ final class TaskDirectory {
         try {
             List<String> names = fileSystem.listDirectory(path);
             // The last rename or deletion of the manifest may be visible but not yet durable.
-            if (!names.isEmpty()
+            if ((!names.isEmpty() && !syncedPartitions.contains(partition))
                     || (isManifestRevoked
                             && fileSystem
                                     .listDirectory(parent)
                                     .contains(path.getFileName().toString()))) {
                 fileSystem.syncDirectory(path);
+                syncedPartitions.add(partition);
             }
             if (names.contains(OFFER_FILE_NAME)) {
                 listOfferedFiles().forEach(file -> keptNames.add(file.getFileName()));

@@ -121,6 +121,15 @@ public final class BlockFileWriter {
         }
     }
 
+    /** Deletes the abandoned file, which no manifest may name. After an I/O error, the next open of the task deletes it. */
+    public void deleteFile() {
+        try {
+            fileSystem.delete(directory.resolve(FileReference.formatFileName(id)));
+        } catch (IOException e) {
+            LOG.warn("Cannot delete an unused file in {}: {}", directory, e.toString());
+        }
+    }
+
     private void endBlock() {
         int start = buffer.getLength() - blockLength;
         buffer.writeInt(BlockFile.computeChecksum(id, blockIndex++, buffer.getArray(), start, blockLength));

@@ -109,7 +109,11 @@ public final class LocalFileSystem implements FileSystem {
 
     @Override
     public long getFreeBytes(Path directory) {
-        return directory.toFile().getUsableSpace();
+        // A deleted directory is created again on the file system of its parent.
+        Path parent = directory.toAbsolutePath().getParent();
+        return parent != null && Files.notExists(directory)
+                ? getFreeBytes(parent)
+                : directory.toFile().getUsableSpace();
     }
 
     @Override

@@ -282,9 +282,12 @@ public final class KeyValueTable implements Table {
 
     @Override
     public @Nullable TableJob prepareMerge(boolean isComplete) {
-        return isComplete && !isVerified
-                ? new VerificationJob()
-                : committed.runs.prepareMerge(flushedState.content.byteCount);
+        return isComplete && !isVerified ? new VerificationJob() : prepareSmallerMerge(Long.MAX_VALUE);
+    }
+
+    @Override
+    public @Nullable TableJob prepareSmallerMerge(long maxOutputBytes) {
+        return committed.runs.prepareMerge(flushedState.content.byteCount, maxOutputBytes);
     }
 
     /** A standby reads no entries, so its runs can have left the page cache by the time of its promotion. */

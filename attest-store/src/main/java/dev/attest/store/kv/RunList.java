@@ -170,20 +170,28 @@ final class RunList {
         }
     }
 
-    /** Returns the merge that is due, given the size of the live entries. */
+    /** Returns the first due merge that writes at most {@code maxOutputBytes}, given the size of the live entries. */
     @Nullable
-    TableJob prepareMerge(long liveBytes) {
+    TableJob prepareMerge(long liveBytes, long maxOutputBytes) {
+        return listDueMerges(liveBytes).stream()
+                .filter(job -> job.getOutputBytes() <= maxOutputBytes)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<TableJob> listDueMerges(long liveBytes) {
+        List<TableJob> merges = new ArrayList<>();
         int runCount = readers.size();
         long totalBytes = 0;
         for (int index = 0; index < runCount; index++) {
             totalBytes += getLength(index);
         }
         if (runCount > 1 && totalBytes > 3 * liveBytes + context.options().memtableBytes() / 16) {
-            return new MergeJob(0, runCount);
+            merges.add(new MergeJob(0, runCount, liveBytes));
         }
         int scannedRunCount = countRunsWorthMergingForScans();
         if (scannedRunCount > 1) {
-            return new MergeJob(0, scannedRunCount);
+            merges.add(new MergeJob(0, scannedRunCount, liveBytes));
         }
         int fanIn = context.options().mergeFanIn();
         for (int start = 0; start + fanIn <= runCount; start++) {
@@ -193,10 +201,13 @@ final class RunList {
                 byteCount += getLength(end++);
             }
             if (end - start >= fanIn) {
-                return new MergeJob(start, end);
+                merges.add(new MergeJob(start, end, liveBytes));
             }
         }
-        return runCount > 4 * fanIn ? new MergeJob(0, fanIn) : null;
+        if (runCount > 4 * fanIn) {
+            merges.add(new MergeJob(0, fanIn, liveBytes));
+        }
+        return merges;
     }
 
     /** No filter helps a scan, so it reads every run. Counts the newest runs whose avoidable seeks have paid for their merge. */
@@ -250,9 +261,11 @@ final class RunList {
     private final class MergeJob implements TableJob {
         private final List<Run> inputs;
         private final boolean hasOlderRuns;
+        private final long liveBytes;
         private @Nullable Run output;
 
-        MergeJob(int start, int end) {
+        MergeJob(int start, int end, long liveBytes) {
+            this.liveBytes = liveBytes;
             inputs = copyRuns().subList(start, end);
             hasOlderRuns = end < readers.size();
         }
@@ -260,6 +273,12 @@ final class RunList {
         @Override
         public long getCostBytes() {
             return sumBytes(inputs);
+        }
+
+        /** Without tombstones, the output has only live entries. Their filter and index are smaller than they are. */
+        @Override
+        public long getOutputBytes() {
+            return hasOlderRuns ? sumBytes(inputs) : Math.min(sumBytes(inputs), 2 * liveBytes);
         }
 
         @Override

@@ -9,6 +9,9 @@ import dev.attest.store.io.Bytes;
 import dev.attest.store.table.MemoryAccount;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable file of entries, with the parts of it that are in memory. Creating it reads nothing. Thread-safe. */
@@ -25,7 +28,9 @@ final class Run {
      */
     private static final int LARGE_FILTER_LENGTH = (4 << 20) / Long.BYTES;
 
-    private static final Object GROWTH_LOCK = new Object();
+    private static final Lock GROWTH_LOCK = new ReentrantLock();
+
+    private static final long GROWTH_POLL_NANOS = 1_000_000;
     private static final Object TRUNCATION_LOCK = new Object();
 
     private final BlockFile file;
@@ -119,8 +124,15 @@ final class Run {
     void loadFilter(double wordCount, Runnable afterRead) {
         BloomFilter current = filter.get();
         if (current != null && isLarge(current)) {
-            synchronized (GROWTH_LOCK) {
+            // afterRead throws if this load is cancelled, so closing a store never waits for another task's load.
+            while (!GROWTH_LOCK.tryLock()) {
+                afterRead.run();
+                LockSupport.parkNanos(GROWTH_POLL_NANOS);
+            }
+            try {
                 readFilter(wordCount, afterRead);
+            } finally {
+                GROWTH_LOCK.unlock();
             }
         } else {
             readFilter(wordCount, afterRead);

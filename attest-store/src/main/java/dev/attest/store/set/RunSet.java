@@ -10,6 +10,7 @@ import dev.attest.store.table.JobContext;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -132,6 +133,10 @@ final class RunSet {
         setRuns(next);
     }
 
+    void shrinkFilters() {
+        filters.update();
+    }
+
     boolean hasLoadedFilters() {
         filters.update();
         for (Run run : runs) {
@@ -186,7 +191,7 @@ final class RunSet {
         List<Run> inputs = CombinePolicy.selectRuns(runs, combined);
         return inputs.isEmpty()
                 ? null
-                : new RunJob<CombinedFilter>(
+                : RunJob.<CombinedFilter>createMerge(
                         sumFilterBytes(inputs),
                         context -> CombinedFilter.combineFilters(inputs, context),
                         output -> combined = output);
@@ -226,9 +231,36 @@ final class RunSet {
             isIdle = job == null;
             return job;
         }
-        return new RunJob<Run>(
-                inputs.stream().mapToLong(run -> run.getFile().getLength()).sum(),
-                context -> RunMerger.mergeRuns(inputs, hasher, flushed, policy.maxEntryCount(), context),
+        return createMerge(inputs, flushed, hasher);
+    }
+
+    /** Leaves out the largest input of the due merge until its output is at most {@code maxOutputBytes}. */
+    @Nullable
+    TableJob prepareSmallerMerge(SetState flushed, PairHasher hasher, long maxOutputBytes) {
+        List<Run> candidates = new ArrayList<>(runs);
+        while (true) {
+            List<Run> inputs = createPolicy()
+                    .selectRuns(candidates, flushed, lastFlushedTimestamp, wasComplete, memory.getActiveElasticShare());
+            if (inputs.isEmpty()) {
+                return null;
+            }
+            if (sumFileBytes(inputs) <= maxOutputBytes) {
+                return createMerge(inputs, flushed, hasher);
+            }
+            candidates.remove(Collections.max(
+                    inputs, Comparator.comparingLong(run -> run.getFile().getLength())));
+        }
+    }
+
+    private static long sumFileBytes(List<Run> runs) {
+        return runs.stream().mapToLong(run -> run.getFile().getLength()).sum();
+    }
+
+    private TableJob createMerge(List<Run> inputs, SetState flushed, PairHasher hasher) {
+        long maxEntryCount = createPolicy().maxEntryCount();
+        return RunJob.<Run>createMerge(
+                sumFileBytes(inputs),
+                context -> RunMerger.mergeRuns(inputs, hasher, flushed, maxEntryCount, context),
                 output -> replaceRuns(inputs, output, sumDigestSummaries(inputs)));
     }
 

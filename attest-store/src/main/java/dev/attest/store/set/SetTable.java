@@ -385,8 +385,18 @@ final class SetTable implements WindowedSetTable {
     }
 
     @Override
+    public @Nullable TableJob prepareSmallerMerge(long maxOutputBytes) {
+        return runs.prepareSmallerMerge(flushedState, hasher, maxOutputBytes);
+    }
+
+    @Override
     public @Nullable TableJob prepareLoad(boolean isOwner) {
         return runs.prepareLoad();
+    }
+
+    @Override
+    public void releaseExcessMemory() {
+        runs.shrinkFilters();
     }
 
     @Override

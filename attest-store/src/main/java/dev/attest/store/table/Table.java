@@ -88,6 +88,13 @@ public interface Table {
     @Nullable
     TableJob prepareMerge(boolean isComplete);
 
+    /** Returns a due merge that writes at most about {@code maxOutputBytes}, or null. Replaces one that does not fit the disk. */
+    @Nullable
+    TableJob prepareSmallerMerge(long maxOutputBytes);
+
+    /** Frees what {@link #prepareLoad} has loaded beyond this table's current share. Called while no load may start. */
+    default void releaseExcessMemory() {}
+
     /**
      * Returns a job that reads what lookups need to be fast, or null. No merge is installed while it runs. A job with a
      * cost is less urgent, and the caller may discard it.

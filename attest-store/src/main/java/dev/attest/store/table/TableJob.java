@@ -5,6 +5,11 @@ public interface TableJob {
     /** Returns the approximate number of bytes that {@link #run} reads, for the rate limit. */
     long getCostBytes();
 
+    /** Returns the approximate number of bytes that a merge writes, for which the disk must have space. */
+    default long getOutputBytes() {
+        return 0;
+    }
+
     /** Runs on a background thread, on data that the store's thread no longer modifies. */
     void run(JobContext context);
 

@@ -17,6 +17,8 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.io.LocalFileSystem;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -50,6 +52,25 @@ class LockedStateDirectoryTest {
         try (StateDirectory directory = openDirectory(Runnable::run)) {
             assertThat(directory.getDirectoryId()).isEqualTo(directoryId);
             assertThat(directory.listPartitions()).isEmpty();
+        }
+    }
+
+    @Test
+    void deletedDirectoryHasFreeSpaceAndIsLockedAgain() throws IOException {
+        Path applicationDirectory = path.resolve("state/application");
+        UUID directoryId;
+        try (StateDirectory directory = openDirectory(Runnable::run)) {
+            directoryId = directory.getDirectoryId();
+            for (String name : List.of("LOCK", "DIRECTORY_ID", "")) {
+                Files.delete(applicationDirectory.resolve(name));
+            }
+
+            assertThat(directory.getFreeBytes()).isPositive();
+            countCommits(directory.openTask(IDENTITY));
+            assertThat(applicationDirectory.resolve("LOCK")).exists();
+        }
+        try (StateDirectory directory = openDirectory(Runnable::run)) {
+            assertThat(directory.getDirectoryId()).isEqualTo(directoryId);
         }
     }
 

@@ -1,0 +1,149 @@
+package dev.attest.faults.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.Evidence;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.StoreException;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.WriteBuffer;
+import dev.attest.testkit.simulation.DiskFault.Operation;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import dev.attest.testkit.simulation.SimulatedFileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk that is nearly full, slow or partly unreadable costs only the affected copy. */
+class DiskIsolationTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long nextOffset;
+
+    @ParameterizedTest
+    @EnumSource(StoreDefinition.Kind.class)
+    void mergeWaitsForDiskSpace(StoreDefinition.Kind kind) {
+        SimulatedDisk disk = new SimulatedDisk(1);
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(
+                    List.of(new StoreDefinition("store", kind, kind == StoreDefinition.Kind.KEY_VALUE ? 0 : 60)));
+            int checkpointCount = 80;
+            for (int count = 0; count < checkpointCount; count++) {
+                disk.setCapacityBytes(disk.getUsedBytes() + 200_000);
+                commitEntries(process, buffer, kind);
+                process.drainBackgroundWork();
+            }
+            int runCount = PopulatedDisk.listRuns(disk).size();
+            assertThat(runCount).as("runs after the merges that fit").isLessThan(checkpointCount / 2);
+
+            disk.setCapacityBytes(Long.MAX_VALUE);
+            process.drainBackgroundWork();
+            assertThat(PopulatedDisk.listRuns(disk)).hasSizeLessThan(runCount);
+        }
+    }
+
+    @Test
+    void failedJobDeletesItsPartialFile() {
+        SimulatedDisk disk = new SimulatedDisk(1);
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            StoreDefinition.Kind kind = StoreDefinition.Kind.KEY_VALUE;
+            commitEntries(process, process.store.openWriteBuffer(List.of(new StoreDefinition("store", kind, 0))), kind);
+            disk.setCapacityBytes(5_000);
+
+            assertThatThrownBy(process::drainBackgroundWork).hasMessageContaining("No space left");
+            assertThat(PopulatedDisk.listRuns(disk)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fileThatStaysUnreadableIsDamaged(boolean isManifest) {
+        SimulatedDisk disk = PopulatedDisk.create(1).disk();
+        Path badFile = isManifest
+                ? PopulatedDisk.MANIFEST
+                : PopulatedDisk.listRuns(disk).get(0);
+        try (StateDirectory directory = openWithFailingReads(disk, badFile::equals)) {
+            assertOpensFail(directory, 3);
+
+            Evidence evidence = directory.openTask(StoreProcess.IDENTITY).getEvidence();
+            assertThat(evidence.kind()).isEqualTo(Evidence.Kind.DAMAGED);
+            assertThat(evidence.detail()).contains(badFile.toString(), "Input/output error");
+        }
+    }
+
+    @Test
+    void unreadableDiskDamagesNoFile() {
+        SimulatedDisk disk = PopulatedDisk.create(1).disk();
+        boolean[] isDiskDown = {false};
+        try (StateDirectory directory =
+                openWithFailingReads(disk, path -> isDiskDown[0] |= path.equals(PopulatedDisk.MANIFEST))) {
+            for (int count = 0; count < 10; count++) {
+                isDiskDown[0] = false;
+                assertOpensFail(directory, 1);
+            }
+        }
+    }
+
+    @Test
+    void onlyTheFirstOpenOfATaskSyncsItsDirectory() {
+        PopulatedDisk populated = PopulatedDisk.create(1);
+        SimulatedFileSystem fileSystem = populated.disk().mount();
+        List<Operation> operations = new ArrayList<>();
+        fileSystem.setFault((operation, path) -> operations.add(operation));
+        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 2)) {
+            assertThat(operations).contains(Operation.SYNC_DIRECTORY);
+            new RandomWorkload(process, populated.log(), 2, 50).runCommits(20);
+            process.drainBackgroundWork();
+            process.store.close();
+            operations.clear();
+
+            process.directory.openTask(StoreProcess.IDENTITY);
+            assertThat(operations).doesNotContain(Operation.SYNC_DIRECTORY, Operation.SYNC);
+        }
+    }
+
+    private StateDirectory openWithFailingReads(SimulatedDisk disk, Predicate<Path> isUnreadable) {
+        SimulatedFileSystem fileSystem = disk.mount();
+        StateDirectory directory = StateDirectories.open(
+                fileSystem, StoreProcess.APPLICATION_DIRECTORY, StoreOptions.forTests(), Runnable::run, random);
+        fileSystem.setFault((operation, path) -> {
+            if (operation == Operation.READ && isUnreadable.test(path)) {
+                throw new IOException("Input/output error");
+            }
+        });
+        return directory;
+    }
+
+    private static void assertOpensFail(StateDirectory directory, int openCount) {
+        for (int count = 0; count < openCount; count++) {
+            assertThatThrownBy(() -> directory.openTask(StoreProcess.IDENTITY))
+                    .isExactlyInstanceOf(StoreException.class);
+        }
+    }
+
+    /** Commits 20 KB of new entries. */
+    private void commitEntries(StoreProcess process, WriteBuffer buffer, StoreDefinition.Kind kind) {
+        for (int count = 0; count < 200; count++) {
+            byte[] bytes = new byte[100];
+            random.nextBytes(bytes);
+            if (kind == StoreDefinition.Kind.KEY_VALUE) {
+                buffer.getKeyValueStore("store").put(bytes, new byte[1]);
+            } else {
+                buffer.getWindowedSet("store").add(new byte[1], bytes, 0);
+            }
+        }
+        process.store.apply(new CommittedRecord(buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL), nextOffset++));
+    }
+}
