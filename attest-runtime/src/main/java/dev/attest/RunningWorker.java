@@ -1,5 +1,8 @@
 package dev.attest;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.utils.Utils;
+
 import dev.attest.api.CommittedState;
 import dev.attest.api.QueryException;
 import dev.attest.api.QueryResult;
@@ -45,13 +48,20 @@ public final class RunningWorker implements AutoCloseable {
                 thread.setDaemon(false);
                 thread.start();
             });
-            workerEnd = WorkerThreads.start(started).whenComplete((result, failure) -> resources.close());
-            var unusedEnd = workerEnd.whenComplete((result, failure) -> {
+            CompletableFuture<Void> end = new CompletableFuture<>();
+            AtomicBoolean hasReleasedResources = new AtomicBoolean();
+            workerEnd = end;
+            WorkerThreads.start(started, failure -> {
+                if (!hasReleasedResources.getAndSet(true)) {
+                    Utils.closeQuietly(resources, "the worker's resources");
+                }
                 if (failure != null) {
                     termination.completeExceptionally(failure);
+                    end.completeExceptionally(failure);
                 } else if (!started.getRestartRequest().isDone()) {
                     termination.complete(null);
                 }
+                end.complete(null);
             });
             return started;
         } catch (RuntimeException e) {

@@ -147,6 +147,11 @@ public interface Log extends AutoCloseable {
         return Map.of();
     }
 
+    /** Returns the failure of a background thread after which the worker must stop, or null. Allocates nothing. */
+    default @Nullable Throwable getFatalError() {
+        return null;
+    }
+
     /** Also closes all readers and writers. */
     @Override
     void close();

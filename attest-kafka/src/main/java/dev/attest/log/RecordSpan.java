@@ -75,7 +75,7 @@ public final class RecordSpan {
         writeField(value, chunk);
         ByteUtils.writeVarint(headers.length, chunk);
         for (Header header : headers) {
-            writeField(Utils.utf8(header.key()), chunk);
+            writeField(HeaderKeys.encodeKey(header), chunk);
             writeField(header.value(), chunk);
         }
     }
@@ -149,7 +149,7 @@ public final class RecordSpan {
     static List<Header> readHeaders(ByteBuffer content) {
         List<Header> headers = new ArrayList<>();
         for (int count = ByteUtils.readVarint(content); count > 0; count--) {
-            headers.add(new RecordHeader(Utils.utf8(Objects.requireNonNull(readField(content))), readField(content)));
+            headers.add(HeaderKeys.createHeader(Objects.requireNonNull(readField(content)), readField(content)));
         }
         return headers;
     }

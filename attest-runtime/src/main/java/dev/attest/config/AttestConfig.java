@@ -209,10 +209,12 @@ public final class AttestConfig implements KafkaConfig {
                     LOW,
                     "The port under which other workers reach the peer port. 0 means the bound port.");
 
+    private final Map<String, Object> unresolvedSettings;
     private final AbstractConfig values;
     private final KafkaOverrides overrides;
 
     private AttestConfig(Map<String, Object> settings) {
+        unresolvedSettings = settings;
         values = new AbstractConfig(DEFINITION, settings, false);
         overrides = new KafkaOverrides(values.originals());
         if (!getApplicationId().matches("[a-zA-Z0-9_-][a-zA-Z0-9._-]{0,199}")) {
@@ -363,6 +365,11 @@ public final class AttestConfig implements KafkaConfig {
     @Override
     public Map<String, Object> getTopicSettings() {
         return getOverrides(KafkaScope.TOPIC);
+    }
+
+    @Override
+    public AttestConfig resolveProviders() {
+        return of(unresolvedSettings);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.attest.peer;
 
+import org.jspecify.annotations.Nullable;
+
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.WorkerId;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +68,11 @@ public interface PeerNetwork extends AutoCloseable {
      * @param onChange called on a network thread after each change of {@link PeerWatch#getState} or {@link PeerWatch#getIsolationMs}
      */
     PeerWatch watchWorker(WorkerId target, long pingIntervalMs, Runnable onChange);
+
+    /** Returns the failure of a background thread after which the worker must stop, or null. Allocates nothing. */
+    default @Nullable Throwable getFatalError() {
+        return null;
+    }
 
     @Override
     void close();

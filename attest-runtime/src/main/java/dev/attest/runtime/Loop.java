@@ -1,5 +1,7 @@
 package dev.attest.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.concurrent.CompletableFuture;
 
 /** An actor that collects its deadlines during each step. */
@@ -11,6 +13,7 @@ public abstract class Loop implements Actor, Scheduling {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private volatile Runnable wakeup = () -> {};
     private volatile long nowMs;
+    private volatile @Nullable Throwable failure;
     private long nextStepMs;
 
     protected Loop(Clock clock) {
@@ -28,6 +31,16 @@ public abstract class Loop implements Actor, Scheduling {
         return termination;
     }
 
+    /** Fails the termination. {@link #getFailure} returns {@code cause} even if that runs out of heap. */
+    public final void recordFailure(Throwable cause) {
+        failure = cause;
+        termination.completeExceptionally(cause);
+    }
+
+    public final @Nullable Throwable getFailure() {
+        return failure;
+    }
+
     @Override
     public final long step() {
         nextStepMs = updateTime() + MAX_DELAY_MS;
@@ -37,8 +50,8 @@ public abstract class Loop implements Actor, Scheduling {
             }
         } catch (AbandonedCallError e) {
             throw e;
-        } catch (RuntimeException | Error e) {
-            termination.completeExceptionally(e);
+        } catch (Throwable e) {
+            recordFailure(e);
             throw e;
         }
         return Math.max(0, nextStepMs - updateTime());

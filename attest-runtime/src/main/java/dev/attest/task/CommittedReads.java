@@ -1,5 +1,7 @@
 package dev.attest.task;
 
+import dev.attest.runtime.AbandonedCallError;
+
 import dev.attest.control.Agreement;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
@@ -15,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedReads {
     private record Read<T>(BiFunction<StateReader, @Nullable CommitPoint, T> function, CompletableFuture<T> result) {
         void run(TaskStore store, Agreement agreement) {
+            GuardedReader reader = null;
             try {
-                result.complete(function.apply(AgreedStores.readCommitted(store, agreement), store.getLastCommit()));
-            } catch (RuntimeException e) {
+                reader = new GuardedReader(AgreedStores.readCommitted(store, agreement));
+                T value = function.apply(reader, store.getLastCommit());
+                reader.rethrowStoreFailure();
+                result.complete(value);
+            } catch (Throwable e) {
                 result.completeExceptionally(e);
-                if (e instanceof StoreException) {
+                if (reader == null || e instanceof AbandonedCallError) {
                     throw e;
                 }
+                reader.rethrowStoreFailure();
             }
         }
     }

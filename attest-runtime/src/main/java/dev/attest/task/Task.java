@@ -1,5 +1,7 @@
 package dev.attest.task;
 
+import dev.attest.program.InterruptedStoreException;
+
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.commit.Session;
@@ -362,7 +364,14 @@ public final class Task {
         } else {
             reporter.markWaiting(host.getNowMs());
         }
-        reads.answerAll(copy.open(), task.getAgreement());
+        try {
+            reads.answerAll(copy.open(), task.getAgreement());
+        } catch (InterruptedStoreException e) {
+            LOGGER.warn("Task {}: a query failed inside the store, which is verified again: {}", partition, e.getMessage());
+            task.abandonStore();
+            copy.closeAfterError();
+            return leavePhase(null, host);
+        }
         copy.truncateLog();
         return phase;
     }

@@ -90,8 +90,8 @@ final class LoopThread {
             }
         } catch (AbandonedCallError e) {
             return;
-        } catch (RuntimeException | Error e) {
-            loop.getTermination().completeExceptionally(e);
+        } catch (Throwable e) {
+            loop.recordFailure(e);
             if (!(e instanceof ConfigurationException)) {
                 LOGGER.error("The worker stops after an unexpected error", e);
             }

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class Worker {
     private final ControlLoop control;
     private final List<Loop> actors;
+    private final WorkerEnvironment environment;
 
     public Worker(WorkerSettings settings, Program program, WorkerEnvironment environment) {
+        this.environment = environment;
         control = new ControlLoop(settings, program, environment, this::readCommitted);
         var unusedClose = control.getTermination()
                 .whenComplete((result, failure) -> control.getQueries().close());
@@ -43,6 +45,12 @@ public final class Worker {
     /** Returns the control loop, then the processing loops. Each is stepped by one thread at a time. */
     public List<Loop> getActors() {
         return actors;
+    }
+
+    /** Returns the failure of an I/O thread after which this worker must stop, or null. */
+    @Nullable Throwable findFatalError() {
+        Throwable error = environment.log().getFatalError();
+        return error != null ? error : environment.peers().getFatalError();
     }
 
     AbandonedCalls createAbandonedCalls() {

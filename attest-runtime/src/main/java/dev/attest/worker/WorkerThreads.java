@@ -1,5 +1,8 @@
 package dev.attest.worker;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+
 import dev.attest.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,25 +12,18 @@ import java.util.stream.IntStream;
 
 /** Drives each loop of a worker on a thread of its own. */
 public final class WorkerThreads {
-    private static final long THREAD_EXIT_TIMEOUT_MS = 5_000;
-
     private WorkerThreads() {}
 
     /**
-     * Starts the threads. They end with {@link Worker#getTermination}; the last one closes any store left open.
+     * Starts the threads. They end with {@link Worker#getTermination}.
      *
-     * @return the worker's termination, delayed until the stores are closed or a thread is found to hang
+     * @param onEnd receives the worker's failure or null, once the stores are closed or a thread is found to hang. It is
+     *     repeated while it throws {@link OutOfMemoryError}
      */
-    public static CompletableFuture<Void> start(Worker worker) {
-        CompletableFuture<Void> storesClosed = new CompletableFuture<>();
+    public static void start(Worker worker, Consumer<@Nullable Throwable> onEnd) {
         List<Loop> loops = worker.getActors();
-        AtomicLong runningCount = new AtomicLong(loops.size());
-        Runnable onExit = () -> {
-            if (runningCount.decrementAndGet() == 0) {
-                worker.closeStores();
-                storesClosed.complete(null);
-            }
-        };
+        var supervisor = new WorkerSupervisor(loops.toArray(Loop[]::new), worker::findFatalError, worker::closeStores, onEnd);
+        Runnable onExit = supervisor::recordExit;
         List<LoopThread> taskThreads = IntStream.range(1, loops.size())
                 .mapToObj(index -> new LoopThread(
                         "attest-tasks-" + index, loops.get(index), worker.getTermination(), () -> {}, onExit))
@@ -42,10 +38,6 @@ public final class WorkerThreads {
                 .start(/* isDaemon= */ false);
         // A processor that hangs must not keep a stopped worker's process alive.
         taskThreads.forEach(thread -> thread.start(/* isDaemon= */ true));
-        return worker.getTermination()
-                .exceptionally(failure -> null)
-                .thenCompose(
-                        ended -> storesClosed.completeOnTimeout(null, THREAD_EXIT_TIMEOUT_MS, TimeUnit.MILLISECONDS))
-                .thenCompose(closed -> worker.getTermination());
+        supervisor.startThread();
     }
 }

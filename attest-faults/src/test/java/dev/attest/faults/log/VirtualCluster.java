@@ -66,6 +66,9 @@ final class VirtualCluster implements AutoCloseable {
     volatile int resolutionShift;
     /** The metadata of the brokers that no longer receive updates. */
     final Map<Integer, View> staleViews = new ConcurrentHashMap<>();
+    /** The next response of each of these types has a wrong correlation ID. */
+    final Set<ApiKeys> malformedApis = ConcurrentHashMap.newKeySet();
+
     /** The partitions of each fetch session. */
     final Map<Integer, Set<TopicIndex>> sessionPartitions = new ConcurrentHashMap<>();
 

@@ -68,6 +68,9 @@ final class VirtualConnection {
                 return;
             }
             ResponseHeader responseHeader = header.toResponseHeader();
+            if (cluster.malformedApis.remove(header.apiKey())) {
+                responseHeader.data().setCorrelationId(header.correlationId() + 64);
+            }
             writeFrame(
                     client,
                     RequestUtils.serialize(

@@ -152,7 +152,7 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
                         .setRecords(
                                 MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)))));
         ProduceRequestData request =
-                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(connections.computeRequestTimeoutMs(0));
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(connections.getMaxRequestTimeoutMs());
         request.topicData().add(data);
         return ProduceRequest.builder(request);
     }

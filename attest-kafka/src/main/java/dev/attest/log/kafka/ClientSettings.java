@@ -1,5 +1,10 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.ThreadSupervisor;
+import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.attest.log.kafka.protocol.CredentialSource;
+
 import dev.attest.log.LogReader;
 import dev.attest.log.SilenceTimer;
 import dev.attest.log.Traffic;
@@ -38,6 +43,8 @@ final class ClientSettings {
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
 
     private final KafkaConfig config;
+    private final ThreadSupervisor supervisor = new ThreadSupervisor();
+    private final Map<String, CredentialSource> credentials = new ConcurrentHashMap<>();
     private final SilenceTimer silence = new SilenceTimer(BrokerConnections.getNowMs());
     private final Map<String, TrafficCounter> counters = new HashMap<>();
 
@@ -59,6 +66,15 @@ final class ClientSettings {
         return traffic;
     }
 
+    /** Returns the supervisor of every client with these settings. */
+    ThreadSupervisor getSupervisor() {
+        return supervisor;
+    }
+
+    Thread createThread(String name, ThreadSupervisor.Job job) {
+        return Futures.createThread(name, () -> supervisor.runJob(job));
+    }
+
     /** Returns the timer that every client with these settings updates. */
     SilenceTimer getSilenceTimer() {
         return silence;
@@ -68,7 +84,7 @@ final class ClientSettings {
     AbstractConfig createRequestConfig() {
         int timeoutMs = Math.max(30_000, getRequestTimeoutMs(config.getAdminSettings()));
         return new AdminClientConfig(
-                merge(config.getAdminSettings(), "request", Map.of("default.api.timeout.ms", timeoutMs), Map.of()));
+                merge(KafkaConfig::getAdminSettings, "request", Map.of("default.api.timeout.ms", timeoutMs), Map.of()));
     }
 
     /** Input and standbys are fetched on a period rather than per record: the commit interval hides the delay. */
@@ -91,12 +107,12 @@ final class ClientSettings {
         };
         (purpose == LogReader.Purpose.INPUT ? defaults : required)
                 .putAll(Map.of("fetch.max.wait.ms", intervalMs, "fetch.min.bytes", 64 << 10));
-        return new ConsumerConfig(merge(config.getConsumerSettings(), getRole(purpose), defaults, required));
+        return new ConsumerConfig(merge(KafkaConfig::getConsumerSettings, getRole(purpose), defaults, required));
     }
 
     AbstractConfig createAppenderConfig() {
         return new ProducerConfig(merge(
-                config.getProducerSettings(),
+                KafkaConfig::getProducerSettings,
                 "append",
                 Map.of(),
                 Map.of("key.serializer", ByteArraySerializer.class, "value.serializer", ByteArraySerializer.class)));
@@ -104,7 +120,7 @@ final class ClientSettings {
 
     Map<String, Object> createWriterSettings(String transactionalId) {
         return merge(
-                config.getProducerSettings(),
+                KafkaConfig::getProducerSettings,
                 "commit",
                 Map.of(
                         "batch.size",
@@ -140,7 +156,7 @@ final class ClientSettings {
     }
 
     private Map<String, Object> merge(
-            Map<String, Object> overrides, String role, Map<String, Object> defaults, Map<String, Object> required) {
+            Function<KafkaConfig, Map<String, Object>> overrides, String role, Map<String, Object> defaults, Map<String, Object> required) {
         Map<String, Object> settings = new HashMap<>(Map.of(
                 "client.id", config.getApplicationId(),
                 "request.timeout.ms", REQUEST_TIMEOUT_MS,
@@ -153,8 +169,9 @@ final class ClientSettings {
                 "metric.reporters", List.of(),
                 "enable.metrics.push", false));
         settings.putAll(defaults);
-        settings.putAll(overrides);
+        settings.putAll(overrides.apply(config));
         settings.putAll(required);
+        settings.put(CredentialSource.SETTING, credentials.computeIfAbsent(role, unused -> new CredentialSource(() -> overrides.apply(config.resolveProviders()), supervisor, BrokerConnections::getNowMs)));
         settings.put(BrokerConnections.SILENCE_TIMER, silence);
         settings.put(TrafficCounter.SETTING, Objects.requireNonNull(counters.get(role)));
         settings.put("client.id", settings.get("client.id") + "-" + role + "-" + CLIENT_COUNT.incrementAndGet());

@@ -1,5 +1,7 @@
 package dev.attest.log.kafka;
 
+import java.util.stream.Stream;
+
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -44,5 +46,13 @@ record ClusterState(
                 .map(topics::get)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Also counts the brokers that are down but hold a replica of one of {@link #topics}. */
+    long countKnownBrokers() {
+        Stream<Node> replicas = topics.values().stream()
+                .flatMap(topic -> topic.description().partitions().stream())
+                .flatMap(partition -> partition.replicas().stream());
+        return Stream.concat(brokers.stream(), replicas).mapToInt(Node::id).distinct().count();
     }
 }

@@ -18,6 +18,11 @@ public interface KafkaConfig {
     /** Returns the settings with which internal topics are created. */
     Map<String, Object> getTopicSettings();
 
+    /** Returns these settings with the current values of their config providers. */
+    default KafkaConfig resolveProviders() {
+        return this;
+    }
+
     /** Returns the exception that tells the user of an invalid or unsafe setting of a client, a topic or the cluster. */
     RuntimeException createException(String message);
 

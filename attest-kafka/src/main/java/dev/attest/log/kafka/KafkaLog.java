@@ -1,5 +1,7 @@
 package dev.attest.log.kafka;
 
+import java.util.Iterator;
+
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LeaderChanges;
@@ -57,6 +59,7 @@ public final class KafkaLog implements Log {
 
     private static final int CONTROLLER_CONNECTION = 3;
     private static final int QUOTA_CONNECTION = 4;
+    private static final int PARTITION_COUNT_CONNECTION = 5;
     private static final long CREATION_TIMEOUT_MS = 2_000;
     private static final long CLOSE_TIMEOUT_MS = 500;
 
@@ -92,18 +95,20 @@ public final class KafkaLog implements Log {
         settings = new ClientSettings(config);
         try {
             AbstractConfig requestConfig = settings.createRequestConfig();
-            BrokerConnections connections = new BrokerConnections(requestConfig, BrokerConnections.CONNECT_TIMEOUT_MS);
-            requests = new RequestLoop(() -> connections, requestConfig.getInt("default.api.timeout.ms"));
+            Supplier<BrokerConnections> factory = () -> new BrokerConnections(requestConfig, BrokerConnections.CONNECT_TIMEOUT_MS);
+            // The first instance validates the settings on the caller's thread.
+            Iterator<BrokerConnections> first = List.of(factory.get()).iterator();
+            requests = new RequestLoop(() -> first.hasNext() ? first.next() : factory.get(), requestConfig.getInt("default.api.timeout.ms"));
         } catch (KafkaException e) {
             throw config.createException("Cannot create a Kafka client: " + Futures.describeError(e), e);
         }
-        Futures.createThread("request", requests).start();
+        settings.createThread("request", requests).start();
         coordinators = new CoordinatorPool(requests, settings.getTransactionTimeoutMs());
         clocks = new CoordinatorClocks(
                 requests, BACKGROUND_CONNECTION, () -> topics.getTransactionalId(UUID.randomUUID()) + "-clock-");
         fenceWarmUp = new FenceWarmUp(coordinators);
         inspector = new ClusterInspector(requests);
-        partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION);
+        partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION, PARTITION_COUNT_CONNECTION);
         publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
         offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
@@ -211,7 +216,7 @@ public final class KafkaLog implements Log {
         return Futures.translateFailure(
                 "start session " + SessionIds.getSessionId(producerId),
                 () -> addChild(() ->
-                                new KafkaTransactionWriter(requests, turnCount, () -> markerGuard, children::remove))
+                                new KafkaTransactionWriter(requests, settings.getSupervisor(), turnCount, () -> markerGuard, children::remove))
                         .initialize(
                                 () -> new TransactionalProducer(
                                         settings.createWriterSettings(topics.getTransactionalId(producerId)),
@@ -358,6 +363,11 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public @Nullable Throwable getFatalError() {
+        return settings.getSupervisor().getFatalError();
+    }
+
+    @Override
     public Map<String, Traffic> getTraffic() {
         return settings.getTraffic();
     }
@@ -444,7 +454,7 @@ public final class KafkaLog implements Log {
                     coordinators,
                     partitions,
                     id -> topics.findSessionId(id).isPresent(),
-                    task -> Futures.createThread("marker", task));
+                    task -> settings.createThread("marker", task::run));
             children.add(guard::close);
             markerGuard = guard;
         }
@@ -476,7 +486,7 @@ public final class KafkaLog implements Log {
                     () -> new BrokerConnections(settings.createAppenderConfig(), BrokerConnections.CONNECT_TIMEOUT_MS),
                     Appender.TIMEOUT_MS);
             Client unused = addChild(() -> loop::close);
-            Futures.createThread("append", loop).start();
+            settings.createThread("append", loop).start();
             appendLoop = loop;
         }
         return appendLoop;

@@ -29,7 +29,7 @@ final class KafkaLogReader implements LogReader, Client {
         this.onClose = onClose;
         queues = new FetchQueues(
                 purpose == Purpose.INPUT ? INPUT_LIMITS : OTHER_LIMITS, System::nanoTime, this::wakeFetcher);
-        Futures.createThread("fetch-" + purpose.name().toLowerCase(Locale.ROOT), () -> runFetcher(purpose, settings))
+        settings.createThread("fetch-" + purpose.name().toLowerCase(Locale.ROOT), () -> runFetcher(purpose, settings))
                 .start();
     }
 
@@ -69,18 +69,34 @@ final class KafkaLogReader implements LogReader, Client {
         }
     }
 
-    private void runFetcher(Purpose purpose, ClientSettings settings) {
-        try (Fetcher fetcher = new Fetcher(settings.createConsumerConfig(purpose), queues)) {
-            if (purpose == Purpose.INPUT) {
-                queues.useInputLimits(fetcher.getMaxPartitionBytes());
+    /** After an exception, the next run continues each cursor at its position. */
+    private void runFetcher(Purpose purpose, ClientSettings settings) throws InterruptedException {
+        if (!isClosed) {
+            try (Fetcher fetcher = createFetcher(purpose, settings)) {
+                if (purpose == Purpose.INPUT) {
+                    queues.useInputLimits(fetcher.getMaxPartitionBytes());
+                }
+                activeFetcher = fetcher;
+                while (!isClosed) {
+                    fetcher.runStep();
+                }
+            } catch (Error e) {
+                queues.failAll(Futures.createFailure("fetch", e));
+                throw e;
+            } finally {
+                activeFetcher = null;
             }
-            activeFetcher = fetcher;
-            while (!isClosed) {
-                fetcher.runStep();
-            }
-            queues.failAll(new LogException("The reader is closed", null));
-        } catch (InterruptedException | RuntimeException | Error e) {
-            queues.failAll(Futures.createFailure("fetch", e));
+        }
+        queues.failAll(new LogException("The reader is closed", null));
+    }
+
+    /** The cause of a failure can be a wrong setting, so it is reported to the open cursors. */
+    private Fetcher createFetcher(Purpose purpose, ClientSettings settings) {
+        try {
+            return new Fetcher(settings.createConsumerConfig(purpose), queues);
+        } catch (RuntimeException e) {
+            queues.failOpenCursors(Futures.createFailure("fetch", e));
+            throw e;
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.ThreadSupervisor;
+
 import dev.attest.log.BatchPage;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
@@ -44,6 +46,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private record Commit(TransactionalProducer.Offsets offsets, long endNanos, boolean isNearLastEpoch) {}
 
     private final RequestLoop requests;
+    private final ThreadSupervisor supervisor;
     private final int turnCount;
     private final ScheduledThreadPoolExecutor executor =
             new ScheduledThreadPoolExecutor(1, task -> Futures.createThread("commit", task));
@@ -72,10 +75,12 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     /** {@code guardSource} returns null while no broker skips markers. The session uses {@code turnCount} writers in turn. */
     KafkaTransactionWriter(
             RequestLoop requests,
+            ThreadSupervisor supervisor,
             int turnCount,
             Supplier<@Nullable MarkerGuard> guardSource,
             Consumer<Client> onClose) {
         this.requests = requests;
+        this.supervisor = supervisor;
         this.turnCount = turnCount;
         this.guardSource = guardSource;
         this.onClose = onClose;
@@ -306,6 +311,9 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         try {
             return call.call();
         } catch (Exception | Error e) {
+            if (e instanceof Error) {
+ supervisor.reportFatalError(e);
+}
             failure = e;
             close();
             throw new CompletionException(e);

@@ -1,5 +1,7 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.kafka.protocol.BrokerConnections;
+
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.HashMap;
@@ -21,23 +23,37 @@ import org.apache.kafka.common.requests.MetadataResponse;
  */
 final class PartitionCountCheck {
     private static final long TIMEOUT_MS = 1_000;
+    private static final long CONTROLLER_RETRY_DELAY_MS = 30_000;
 
     private final RequestLoop loop;
     private final RequestLoop.Policy policy;
+    private final RequestLoop.Policy controllerPolicy;
 
     /** Cleared when the ACL Alter on a topic is missing, which the brokers would log for each request. */
     private volatile boolean mayAskController = true;
 
-    PartitionCountCheck(RequestLoop loop, int connectionIndex) {
+    private volatile long controllerRetryAtMs = Long.MIN_VALUE;
+
+    /** A request that waits for the controller, or exceeds its quota, blocks the connection {@code controllerConnectionIndex}. */
+    PartitionCountCheck(RequestLoop loop, int controllerConnectionIndex, int connectionIndex) {
         this.loop = loop;
+        controllerPolicy = new RequestLoop.Policy(controllerConnectionIndex, TIMEOUT_MS, /* isRepeatable= */ true);
         policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ true);
     }
 
     CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount) {
-        return mayAskController
-                ? askController(topic, partitionCount)
-                        .exceptionallyCompose(error -> askAllBrokers(topic, partitionCount))
-                : askAllBrokers(topic, partitionCount);
+        if (mayAskController && BrokerConnections.getNowMs() >= controllerRetryAtMs) {
+            return askController(topic, partitionCount)
+                    .exceptionallyCompose(error -> askAllBrokers(topic, partitionCount).thenApply(hasMore -> {
+                        controllerRetryAtMs = BrokerConnections.getNowMs() + CONTROLLER_RETRY_DELAY_MS;
+                        return hasMore;
+                    }));
+        }
+        return askAllBrokers(topic, partitionCount).whenComplete((hasMore, error) -> {
+            if (error != null) {
+                controllerRetryAtMs = Long.MIN_VALUE;
+            }
+        });
     }
 
     /** Returns, by broker ID, a request that shows whether {@link #askAllBrokers} could reach that broker. */
@@ -65,7 +81,7 @@ final class PartitionCountCheck {
                         .setName(topic)
                         .setCount(partitionCount + 1)
                         .setAssignments(null));
-        return loop.call(Route.ANY_BROKER, policy, new CreatePartitionsRequest.Builder(request), response -> {
+        return loop.call(Route.ANY_BROKER, controllerPolicy, new CreatePartitionsRequest.Builder(request), response -> {
             Errors error = Errors.forCode(((CreatePartitionsResponse) response)
                     .data()
                     .results()

@@ -93,7 +93,7 @@ final class SafetyRules {
                     "Topics " + exposed
                             + " have neither replicas in several racks (broker.rack) nor flush.messages=1: if all replicas lose power together, committed transactions can be lost or torn");
         }
-        if (cluster.brokers().size() > 1 && !cluster.topics().containsKey(ClusterState.TRANSACTION_LOG)) {
+        if (cluster.countKnownBrokers() > 1 && !cluster.topics().containsKey(ClusterState.TRANSACTION_LOG)) {
             warnings.add("The settings of topic " + ClusterState.TRANSACTION_LOG
                     + " are not checked: it does not exist yet, or the ACLs Describe and DescribeConfigs are missing");
         }
@@ -113,7 +113,7 @@ final class SafetyRules {
     }
 
     private void checkReplication(TopicState topic, List<String> messages) {
-        if (cluster.brokers().size() == 1 && topic.getReplicationFactor() == 1) {
+        if (cluster.countKnownBrokers() == 1 && topic.getReplicationFactor() == 1) {
             return;
         }
         String consequence = "the loss of one broker would lose committed records";

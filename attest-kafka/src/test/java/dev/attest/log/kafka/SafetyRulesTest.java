@@ -1,5 +1,7 @@
 package dev.attest.log.kafka;
 
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.log.Topics;
@@ -86,5 +88,21 @@ class SafetyRulesTest {
         assertThat(rules.findWarnings())
                 .hasSize(expectedCount)
                 .allMatch(warning -> warning.contains("flush.messages=1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 1"})
+    void unreplicatedOutputIsRefusedWhileTheOtherBrokersAreDown(int brokerCount, int violationCount) {
+        List<Node> replicas = IntStream.range(0, brokerCount).mapToObj(id -> new Node(id, "", -1)).toList();
+        List<Node> live = replicas.subList(0, 1);
+        NavigableMap<String, TopicState> states = new TreeMap<>();
+        Map.of("in", replicas, "out", live)
+                .forEach((name, nodes) -> states.put(name, new TopicState(
+                        new TopicDescription(name, false, List.of(new TopicPartitionInfo(0, live.get(0), nodes, live))),
+                        Map.of("message.timestamp.type", "LogAppendTime", "cleanup.policy", "delete"))));
+        ClusterState cluster = new ClusterState(live, 2, new TreeMap<>(), List.of(), states, true);
+        assertThat(new SafetyRules(cluster, TOPICS).findViolations())
+                .hasSize(violationCount)
+                .allMatch(violation -> violation.contains("Topic out has replication.factor=1"));
     }
 }

@@ -1,5 +1,8 @@
 package dev.attest.peer.tls;
 
+import org.jspecify.annotations.Nullable;
+import dev.attest.log.ThreadSupervisor;
+
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.PeerSettings;
@@ -28,6 +31,7 @@ public final class TlsPeerNetwork implements PeerNetwork {
     private static final Logger LOGGER = LoggerFactory.getLogger(TlsPeerNetwork.class);
 
     private final PeerPort port;
+    private final ThreadSupervisor supervisor = new ThreadSupervisor();
     private final PeerThreads threads = new PeerThreads();
     private final Map<Integer, PeerHandler> handlers = new ConcurrentHashMap<>();
     private final Set<ConnectionWatch> watches = ConcurrentHashMap.newKeySet();
@@ -90,8 +94,8 @@ public final class TlsPeerNetwork implements PeerNetwork {
                 key.createContext(fingerprint -> directory.findWorker(fingerprint) != null), directory, threads);
         port.bindListener();
         PeerEndpoint endpoint = port.createEndpoint(key.getFingerprint());
-        threads.execute(() -> new PeerServer(context, handlers, () -> isolationSource.getAsLong())
-                .acceptConnections(port.listener()));
+        threads.execute(() -> supervisor.runJob(() -> new PeerServer(context, handlers, () -> isolationSource.getAsLong())
+                .acceptConnections(port.listener())));
         started.complete(context);
         LOGGER.info("Accepting peer connections at {}", endpoint.formatAddress());
         return endpoint;
@@ -121,8 +125,13 @@ public final class TlsPeerNetwork implements PeerNetwork {
         ConnectionWatch watch = new ConnectionWatch(target, pingIntervalMs, onChange);
         watches.removeIf(ConnectionWatch::isClosed);
         watches.add(watch);
-        var unused = started.thenAcceptAsync(watch::run, threads);
+        var unused = started.thenAcceptAsync(context -> supervisor.runJob(() -> watch.run(context)), threads);
         return watch;
+    }
+
+    @Override
+    public @Nullable Throwable getFatalError() {
+        return supervisor.getFatalError();
     }
 
     @Override

@@ -79,7 +79,6 @@ final class BrokerFetcher {
     private boolean isShortPolling;
     private boolean wasLongPollPrompt;
     private boolean isFetchingDeferredInput;
-    private int timeoutCount;
 
     BrokerFetcher(
             int brokerId,
@@ -316,17 +315,11 @@ final class BrokerFetcher {
             List<Demand> demands,
             Consumer<ClientResponse> onResponse) {
         demands.forEach(demand -> demand.cursor().state.isInFlight = true);
-        connections.send(
+        connections.sendLongPoll(
                 connection,
                 request,
                 waitMs,
-                connections.computeRequestTimeoutMs(timeoutCount),
                 response -> completions.execute(() -> {
-                    if (response.wasTimedOut()) {
-                        timeoutCount++;
-                    } else if (response.requestLatencyMs() < connections.computeRequestTimeoutMs(0) / 2) {
-                        timeoutCount = 0;
-                    }
                     demands.forEach(demand -> demand.cursor().state.isInFlight = false);
                     onResponse.accept(response);
                 }));

@@ -104,6 +104,10 @@ public final class FetchQueues {
         synchronized (this) {
             readerError = error;
         }
+        failOpenCursors(error);
+    }
+
+    public void failOpenCursors(LogException error) {
         listCursors().forEach(cursor -> cursor.fail(error));
     }
 

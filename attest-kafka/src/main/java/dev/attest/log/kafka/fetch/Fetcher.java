@@ -1,5 +1,8 @@
 package dev.attest.log.kafka.fetch;
 
+import java.util.stream.Stream;
+import org.apache.kafka.common.PartitionInfo;
+
 import dev.attest.log.Cursor;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.kafka.fetch.BrokerFetcher.Pacing;
@@ -55,6 +58,7 @@ public final class Fetcher implements AutoCloseable {
     /** The last deferral whose requests were sent. */
     private Deferral endedDeferral = deferral;
 
+    private boolean isClosed;
     private long nextRoutingNanos = System.nanoTime();
 
     /** {@code config} has the settings of a consumer. */
@@ -88,6 +92,9 @@ public final class Fetcher implements AutoCloseable {
     /** Implements {@link dev.attest.log.LogReader#deferFetches}. Thread-safe. */
     public synchronized CompletableFuture<?> deferFetches(long delayMs) {
         deferral.completion().complete(null);
+        if (isClosed) {
+            return deferral.completion();
+        }
         deferral = new Deferral(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs), new CompletableFuture<>());
         wakeUp();
         return deferral.completion();
@@ -104,6 +111,11 @@ public final class Fetcher implements AutoCloseable {
 
     @Override
     public void close() {
+        synchronized (this) {
+            isClosed = true;
+        }
+        deferral.completion().complete(null);
+        queues.listCursors().forEach(cursor -> cursor.state.isInFlight = false);
         connections.close();
     }
 
@@ -149,7 +161,7 @@ public final class Fetcher implements AutoCloseable {
         boolean isMetadataOld = connections.getMetadata().lastSuccessfulUpdate() < idleLimitMs;
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;
-            if (isMetadataOld && state.lastBatchMs < idleLimitMs) {
+            if (isMetadataOld && (state.lastBatchMs < idleLimitMs || state.readReplicaId != PartitionState.NO_REPLICA)) {
                 isMetadataOld = false;
                 connections.refreshMetadata();
             }
@@ -238,6 +250,11 @@ public final class Fetcher implements AutoCloseable {
 
                 state.readReplicaId = PartitionState.NO_REPLICA;
             }
+            // A follower that has left the ISR goes on answering, without an error and without new records.
+            if (state.readReplicaId != PartitionState.NO_REPLICA
+                    && !isInSync(snapshot.cluster().partition(cursor.partition), state.readReplicaId)) {
+                state.leaveReadReplica(BrokerConnections.getNowMs());
+            }
             state.snapshot = snapshot;
             state.topicId = topicId;
             state.leader = leader;
@@ -252,5 +269,9 @@ public final class Fetcher implements AutoCloseable {
                 cursor.fail(cursor.createFailure(error));
             }
         }
+    }
+
+    private static boolean isInSync(@Nullable PartitionInfo partition, int brokerId) {
+        return partition != null && Stream.of(partition.inSyncReplicas()).anyMatch(node -> node.id() == brokerId);
     }
 }

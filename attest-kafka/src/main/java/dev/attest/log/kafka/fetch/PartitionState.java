@@ -15,6 +15,9 @@ final class PartitionState {
 
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** How long a partition is read from its leader after a follower has failed to serve it. */
+    private static final long LEADER_ONLY_MS = 30_000;
+
     /** From this offset on, a missing record fails the cursor. */
     long firstRequiredOffset;
 
@@ -64,6 +67,13 @@ final class PartitionState {
         if (unservedSinceMs == NEVER) {
             unservedSinceMs = nowMs;
         }
+    }
+
+    void leaveReadReplica(long nowMs) {
+        if (readReplicaId != NO_REPLICA) {
+            leaderOnlyUntilMs = nowMs + LEADER_ONLY_MS;
+        }
+        readReplicaId = NO_REPLICA;
     }
 
     void recordError(String error) {

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each partition's part of a response means for its cursor: batches, a retry or a failure. */
 final class ResponseHandler {
-    /** How long a partition is read from its leader after a follower has failed to serve it. */
-    private static final long LEADER_ONLY_MS = 30_000;
-
     private final BrokerConnections connections;
     private final BatchFilter filter = new BatchFilter();
     private long serviceCount;
@@ -218,10 +215,7 @@ final class ResponseHandler {
 
     private void retryLater(PartitionState state, String cause) {
         state.recordError(cause);
-        if (state.readReplicaId != PartitionState.NO_REPLICA) {
-            state.leaderOnlyUntilMs = BrokerConnections.getNowMs() + LEADER_ONLY_MS;
-        }
-        state.readReplicaId = PartitionState.NO_REPLICA;
+        state.leaveReadReplica(BrokerConnections.getNowMs());
         backOff(state);
     }
 

@@ -42,7 +42,6 @@ final class BatchSender {
     private final RetryTimer retries;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
     private final AtomicLong acknowledgedBatchCount = new AtomicLong();
-    private int timeoutCount;
     private long acknowledgedBytes;
     private volatile String lastError = "";
     private volatile @Nullable TopicPartition pendingPartition;
@@ -70,7 +69,6 @@ final class BatchSender {
         List<PartitionWrite> pending = new ArrayList<>(writes);
         long startMs = BrokerConnections.getNowMs();
         retries.reset();
-        timeoutCount = 0;
         lastError = "no connection to its leader, or no response yet";
         acknowledgedBytes = 0;
         while (!pending.isEmpty()) {
@@ -135,11 +133,10 @@ final class BatchSender {
 
     private void sendRequest(Node leader, List<PartitionWrite> candidates) {
         connections.requireMarkerEpochCheck(leader);
-        int timeoutMs = connections.computeRequestTimeoutMs(timeoutCount);
         ProduceRequestData request = new ProduceRequestData()
                 .setTransactionalId(config.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG))
                 .setAcks((short) -1)
-                .setTimeoutMs(timeoutMs);
+                .setTimeoutMs(connections.getMaxRequestTimeoutMs());
         Map<TopicIndex, PartitionWrite> writes = new HashMap<>();
         long limitBytes =
                 Math.min(config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG), throttle.getRequestLimitBytes());
@@ -167,7 +164,6 @@ final class BatchSender {
         connections.send(
                 leader,
                 new ProduceRequest.Builder(MIN_PRODUCE_VERSION, ApiKeys.PRODUCE.latestVersion(), request),
-                timeoutMs,
                 response -> exchanges.add(new Exchange(writes, requestBytes, response)));
     }
 
@@ -175,7 +171,6 @@ final class BatchSender {
     private void handleResponse(Exchange exchange) {
         exchange.writes().values().forEach(write -> write.isInFlight = false);
         if (!(BrokerConnections.getBody(exchange.response()) instanceof ProduceResponse response)) {
-            timeoutCount += exchange.response().wasTimedOut() ? 1 : 0;
             lastError = "no response from broker " + exchange.response().destination();
             retries.backOff();
             return;

@@ -63,11 +63,11 @@ public final class BrokerConnections implements AutoCloseable {
     private static final Set<Errors> ROUTING_ERRORS =
             Set.of(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_COORDINATOR, Errors.UNKNOWN_TOPIC_ID);
 
-    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final class Connection {
         final int brokerId;
+        final AdaptiveTimeout timeout;
         long connectDeadlineMs = NEVER;
         long responseDeadlineMs = NEVER;
         long nextRoutingCheckMs;
@@ -78,7 +78,8 @@ public final class BrokerConnections implements AutoCloseable {
 
         boolean needsReconnect;
 
-        Connection(int brokerId) {
+        Connection(int brokerId, int requestTimeoutMs) {
+            timeout = new AdaptiveTimeout(requestTimeoutMs);
             this.brokerId = brokerId;
         }
 
@@ -186,7 +187,7 @@ public final class BrokerConnections implements AutoCloseable {
             broker = source.get();
         }
         List<ClientResponse> responses = new ArrayList<>(1);
-        send(broker, request, requestTimeoutMs, responses::add);
+        send(broker, request, responses::add);
         while (responses.isEmpty()) {
             poll(requestTimeoutMs / 8);
         }
@@ -316,25 +317,25 @@ public final class BrokerConnections implements AutoCloseable {
     }
 
     /** {@code handler} runs inside {@link #poll}, which swallows its exceptions. */
-    public void send(Node broker, AbstractRequest.Builder<?> request, int timeoutMs, RequestCompletionHandler handler) {
-        send(broker, request, 0, timeoutMs, handler);
+    public void send(Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler handler) {
+        sendLongPoll(broker, request, 0, handler);
     }
 
-    /** Sends a request that the broker may hold for {@code waitMs} before {@code timeoutMs} starts. */
-    public void send(
+    /** Sends a request that the broker may hold for {@code waitMs} before its timeout starts. */
+    public void sendLongPoll(
             Node broker,
             AbstractRequest.Builder<?> request,
             int waitMs,
-            int timeoutMs,
             RequestCompletionHandler handler) {
         long nowMs = getNowMs();
         Connection connection = findConnection(broker);
         connection.responseDeadlineMs = nowMs + waitMs + SILENCE_TIMEOUT_MS;
         silence.expectResponse(nowMs + waitMs);
-        int totalTimeoutMs = (int) Math.min(Integer.MAX_VALUE, (long) waitMs + timeoutMs);
+        int totalTimeoutMs = (int) Math.min(Integer.MAX_VALUE, (long) waitMs + connection.timeout.startRequest(nowMs));
         client.send(
                 client.newClientRequest(broker.idString(), request, nowMs, true, totalTimeoutMs, response -> {
                     connection.responseDeadlineMs = NEVER;
+                    connection.timeout.finishRequest(response.wasTimedOut(), response.requestLatencyMs() - waitMs, response.receivedTimeMs());
                     if (response.wasDisconnected()) {
                         refresher.requestProbe();
                     } else {
@@ -372,7 +373,12 @@ public final class BrokerConnections implements AutoCloseable {
         long nowMs = getNowMs();
         long delayMs = Math.min(timeoutMs, checkSilence(nowMs));
         List<Node> brokers = refresher.fetchNodes();
-        client.poll(Math.min(delayMs, refresher.sendRequest(client, nowMs)), nowMs);
+        try {
+            client.poll(Math.min(delayMs, refresher.sendRequest(client, nowMs)), nowMs);
+        } catch (KafkaException e) {
+            // The client has dropped the responses of this poll, so the caller must not continue with it.
+            throw new IllegalStateException("cannot handle a response of Kafka: " + e, e);
+        }
         closeUnusableConnections(brokers);
         // A caller with continuous work would otherwise take each connection first.
         refresher.sendRequest(client, getNowMs());
@@ -390,10 +396,9 @@ public final class BrokerConnections implements AutoCloseable {
         return error instanceof InvalidTopicException invalid ? invalid.invalidTopics()::contains : topic -> true;
     }
 
-    /** The timeout doubles with each of {@code timeoutCount}, so that a large message gets through a slow network. */
-    public int computeRequestTimeoutMs(int timeoutCount) {
-        return (int)
-                Math.min(Integer.MAX_VALUE, (long) requestTimeoutMs << Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutCount));
+    /** Returns the timeout that a request names for the broker, which must not expire before the client's own. */
+    public int getMaxRequestTimeoutMs() {
+        return AdaptiveTimeout.computeTimeoutMs(requestTimeoutMs, AdaptiveTimeout.MAX_DOUBLING_COUNT);
     }
 
     /** Returns a delay that doubles with each of {@code previousFailureCount}. */
@@ -442,7 +447,7 @@ public final class BrokerConnections implements AutoCloseable {
     }
 
     private Connection findConnection(Node broker) {
-        return connections.computeIfAbsent(broker.idString(), unused -> new Connection(broker.id()));
+        return connections.computeIfAbsent(broker.idString(), unused -> new Connection(broker.id(), requestTimeoutMs));
     }
 
     /** Returns the monotonic time that the network client also reads. */

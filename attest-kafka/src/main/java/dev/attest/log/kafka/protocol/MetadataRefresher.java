@@ -1,5 +1,8 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.Map;
+import java.util.HashMap;
+
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +47,7 @@ final class MetadataRefresher extends ManualMetadataUpdater {
 
     private final Metadata metadata;
     private final int requestTimeoutMs;
+    private final Map<Integer, AdaptiveTimeout> timeouts = new HashMap<>();
     private final boolean usesBootstrapAgain;
     private List<Node> bootstrapNodes = List.of();
     /** The brokers in the order of their turns, which starts as a random one. */
@@ -117,14 +121,18 @@ final class MetadataRefresher extends ManualMetadataUpdater {
             MetadataRequest.Builder request = update != null
                     ? update.requestBuilder
                     : new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false);
+            AdaptiveTimeout timeout = timeouts.computeIfAbsent(source.id(), unused -> new AdaptiveTimeout(requestTimeoutMs));
             client.send(
                     client.newClientRequest(
                             source.idString(),
                             request,
                             nowMs,
                             /* expectResponse= */ true,
-                            requestTimeoutMs,
-                            response -> handleResponse(source, update, response)),
+timeout.startRequest(nowMs),
+                            response -> {
+timeout.finishRequest(response.wasTimedOut(), response.requestLatencyMs(), response.receivedTimeMs());
+handleResponse(source, update, response);
+}),
                     nowMs);
             nextRequestMs = nowMs + RETRY_INTERVAL_MS;
             prefersLastSource = false;

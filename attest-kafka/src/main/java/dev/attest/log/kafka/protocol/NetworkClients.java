@@ -1,5 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
+import org.apache.kafka.clients.ClientResponse;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -54,7 +56,7 @@ final class NetworkClients {
                 Map.of(),
                 /* metricsPerConnection= */ false,
                 /* recordTimePerConnection= */ false,
-                ClientUtils.createChannelBuilder(config, MonotonicTime.INSTANCE, logContext),
+                new RenewingChannelBuilder(config, logContext),
                 buffers,
                 logContext) {
             /** A large response arrives in many pieces, and the callers' work for each costs more than reading it. */
@@ -99,6 +101,8 @@ final class NetworkClients {
             MetadataUpdater updater,
             ApiVersions versions,
             LogContext logContext) {
+        int requestTimeoutMs = config.getInt("request.timeout.ms");
+        SetupTimeouts setup = new SetupTimeouts(config, selector);
         return new NetworkClient(
                 updater,
                 /* metadata= */ null,
@@ -109,9 +113,9 @@ final class NetworkClients {
                 config.getLong("reconnect.backoff.max.ms"),
                 config.getInt("send.buffer.bytes"),
                 config.getInt("receive.buffer.bytes"),
-                config.getInt("request.timeout.ms"),
-                config.getLong("socket.connection.setup.timeout.ms"),
-                config.getLong("socket.connection.setup.timeout.max.ms"),
+                setup.getMaxTimeoutMs(),
+                setup.getMaxTimeoutMs(),
+                setup.getMaxTimeoutMs(),
                 MonotonicTime.INSTANCE,
                 /* discoverBrokerVersions= */ true,
                 versions,
@@ -132,7 +136,17 @@ final class NetworkClients {
                     disconnect(node.idString());
                 }
                 targets.put(node.idString(), node);
+                if (selector.channel(node.idString()) == null) {
+                    setup.startAttempt(node, nowMs);
+                }
                 return super.ready(node, nowMs);
+            }
+
+            @Override
+            public List<ClientResponse> poll(long timeoutMs, long nowMs) {
+                List<ClientResponse> responses = super.poll(Math.min(timeoutMs, requestTimeoutMs), nowMs);
+                setup.closeExpiredAttempts(this, BrokerConnections.getNowMs());
+                return responses;
             }
 
             @Override

@@ -49,7 +49,7 @@ public enum OffsetLookup implements RequestType<TopicPartition, Long> {
                         /* requireTimestamp= */ false,
                         this == LAST_STABLE ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED)
                 .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(partitions))
-                .setTimeoutMs(connections.computeRequestTimeoutMs(0));
+                .setTimeoutMs(connections.getMaxRequestTimeoutMs());
     }
 
     @Override

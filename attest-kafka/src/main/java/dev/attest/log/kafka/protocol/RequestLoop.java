@@ -1,5 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.ThreadSupervisor;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Sends the requests of any thread, in order per broker and type, and completes their futures on the thread that runs
  * it. It sleeps while it has no call. Thread-safe.
  */
-public final class RequestLoop implements Runnable {
+public final class RequestLoop implements ThreadSupervisor.Job {
     /**
      * @param connectionIndex 0 for a request that is answered at once; any other is kept away from those
      * @param isRepeatable whether a request is sent again after a transient error
@@ -51,7 +53,7 @@ public final class RequestLoop implements Runnable {
     private volatile @Nullable BrokerConnections activeConnections;
     private volatile @Nullable Throwable closeCause;
 
-    /** {@link #run} calls {@code factory}. */
+    /** Each {@link #run} calls {@code factory}. */
     public RequestLoop(Supplier<BrokerConnections> factory, long defaultTimeoutMs) {
         this.factory = factory;
         defaultPolicy = new Policy(0, defaultTimeoutMs, true);
@@ -110,18 +112,66 @@ public final class RequestLoop implements Runnable {
         wakeUp();
     }
 
+    /** After an exception, the next run continues the calls as after a disconnection. */
     @Override
-    public void run() {
-        try (BrokerConnections connections = factory.get()) {
+    public void run() throws InterruptedException {
+        try {
+            if (closeCause == null) {
+                serveCalls();
+            }
+        } catch (Error e) {
+            closeCause = e;
+            throw e;
+        } finally {
+            Throwable cause = closeCause;
+            if (cause != null) {
+                failCalls(cause);
+            }
+        }
+    }
+
+    private void serveCalls() throws InterruptedException {
+        BrokerConnections connections;
+        try {
+            connections = factory.get();
+        } catch (RuntimeException e) {
+            failCalls(e);
+            throw e;
+        }
+        try (connections) {
             activeConnections = connections;
             while (closeCause == null) {
                 runStep(connections);
             }
-        } catch (InterruptedException | RuntimeException | Error e) {
-            closeCause = e;
+        } catch (InterruptedException | RuntimeException e) {
+            activeConnections = null;
+            runActions(connections);
+            for (Call<?, ?> call : calls) {
+                if (call.isInFlight) {
+                    call.isInFlight = false;
+                    call.handleError(new DisconnectException("no response from " + call.connection, e), connections);
+                }
+            }
+            throw e;
         }
-        arrivals.addAll(calls);
-        failArrivalsIfClosed();
+    }
+
+    private void failCalls(Throwable cause) {
+        takeArrivals();
+        calls.forEach(call -> call.result.completeExceptionally(cause));
+        calls.clear();
+    }
+
+    private void takeArrivals() {
+        for (Call<?, ?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
+            calls.add(call);
+        }
+    }
+
+    private void runActions(BrokerConnections connections) {
+        for (var action = actions.poll(); action != null; action = actions.poll()) {
+            action.accept(connections);
+        }
     }
 
     private void wakeUp() {
@@ -141,12 +191,8 @@ public final class RequestLoop implements Runnable {
     }
 
     private void runStep(BrokerConnections connections) throws InterruptedException {
-        for (var action = actions.poll(); action != null; action = actions.poll()) {
-            action.accept(connections);
-        }
-        for (Call<?, ?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
-            calls.add(call);
-        }
+        runActions(connections);
+        takeArrivals();
         long nowMs = BrokerConnections.getNowMs();
         long delayMs = sendRequests(connections, nowMs) - nowMs;
         try {
@@ -209,7 +255,6 @@ public final class RequestLoop implements Runnable {
         Node connection = Node.noNode();
         boolean isInFlight;
         int failureCount;
-        int timeoutCount;
         long retryAtMs;
 
         @Nullable
@@ -244,7 +289,7 @@ public final class RequestLoop implements Runnable {
                 }
                 connection = BrokerConnections.getConnection(broker, policy.connectionIndex());
                 return connection;
-            } catch (CompletionException e) {
+            } catch (RuntimeException e) {
                 route.handleFailure();
                 result.completeExceptionally(e);
                 return null;
@@ -263,26 +308,37 @@ public final class RequestLoop implements Runnable {
             List<I> waiting = typed.stream().map(call -> call.input).toList();
             List<I> inputs = waiting.subList(0, type.countFitting(waiting));
             List<Call<I, O>> batch = typed.subList(0, inputs.size());
+            AbstractRequest.Builder<?> request;
+            try {
+                request = type.createRequest(inputs, connections);
+            } catch (RuntimeException e) {
+                batch.forEach(call -> call.handleError(e, connections));
+                connections.wakeUp();
+                return;
+            }
             batch.forEach(call -> call.isInFlight = true);
             connections.send(
                     connection,
-                    type.createRequest(inputs, connections),
-                    connections.computeRequestTimeoutMs(timeoutCount),
+                    request,
                     response -> actions.add(unused -> handleResponse(batch, inputs, response, connections)));
         }
 
         private void handleResponse(
                 List<Call<I, O>> batch, List<I> inputs, ClientResponse response, BrokerConnections connections) {
-            Function<I, O> results = response.hasResponse()
-                    ? type.readResponse(inputs, response.responseBody())
-                    : unused -> {
-                        throw response.versionMismatch() != null
-                                ? response.versionMismatch()
-                                : new DisconnectException("no response from " + connection);
-                    };
+            Function<I, O> results;
+            try {
+                AbstractResponse body = BrokerConnections.getBody(response);
+                if (body == null) {
+                    throw new DisconnectException("no response from " + connection);
+                }
+                results = type.readResponse(inputs, body);
+            } catch (RuntimeException e) {
+                results = unused -> {
+                    throw e;
+                };
+            }
             for (Call<I, O> call : batch) {
                 call.isInFlight = false;
-                call.timeoutCount += response.wasTimedOut() ? 1 : 0;
                 try {
                     call.result.complete(results.apply(call.input));
                 } catch (RuntimeException e) {
