@@ -10,6 +10,6 @@
 
 **Tests.** `ThreadFailureIT`.
 
-**Wrong guesses.** The first test allowed 3 MB of direct memory, but the store's first slab takes 4 MiB. An error thrown from a SASL callback's `handle` did not stop the worker, probably because Kafka wraps it, so the test throws it from `configure`.
+**Wrong guesses.** The first test allowed 3 MB of direct memory, but the store's first slab takes 4 MiB. Kafka wraps an error of a SASL callback in an exception, so one version of the test passed only through the timeout for unloadable credentials. It now throws from an SSL engine factory.
 
 **Cost.** If a processor exhausts the heap and an I/O thread is hit, the worker now stops. A large message needs one system call per 64 KiB; the effect on throughput was not measured.

@@ -1,5 +1,8 @@
 package dev.attest.faults.log;
 
+import javax.net.ssl.SSLEngine;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+
 import java.util.HashMap;
 
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,6 +73,7 @@ class ThreadFailureIT {
     @AfterEach
     void removeFaults() {
         FailingCallbackHandler.onConfigure = () -> {};
+        FailingEngineFactory.onCreate = () -> {};
     }
 
     @Test
@@ -109,13 +113,13 @@ class ThreadFailureIT {
     @ValueSource(strings = {"attest-fetch-input", "attest-fetch-heartbeat", "attest-append", "attest-commit"})
     void errorOnAKafkaThreadStopsTheWorker(String threadName) {
         Error error = new OutOfMemoryError("injected");
-        FailingCallbackHandler.onConfigure = () -> {
+        FailingEngineFactory.onCreate = () -> {
             if (Thread.currentThread().getName().equals(threadName)) {
                 throw error;
             }
         };
         try (RunningWorker worker = startWorker()) {
-            assertThat(worker.getTermination()).failsWithin(TIMEOUT).withThrowableThat().havingRootCause().isSameAs(error);
+            assertThat(worker.getTermination()).failsWithin(TIMEOUT).withThrowableThat().havingCause().isSameAs(error);
         }
     }
 
@@ -190,6 +194,7 @@ class ThreadFailureIT {
         settings.put(AttestConfig.APPLICATION_ID, fixture.topics.applicationId());
         settings.put(AttestConfig.STATE_DIR, directory);
         settings.put("sasl.client.callback.handler.class", FailingCallbackHandler.class.getName());
+        settings.put("ssl.engine.factory.class", FailingEngineFactory.class.getName());
         return AttestConfig.of(settings);
     }
 
@@ -215,5 +220,16 @@ class ThreadFailureIT {
 
         @Override
         public void close() {}
+    }
+
+    /** Kafka wraps an error of a SASL callback in an exception, but not one of this class. */
+    public static final class FailingEngineFactory extends DefaultSslEngineFactory {
+        static volatile Runnable onCreate = () -> {};
+
+        @Override
+        public SSLEngine createClientSslEngine(String host, int port, String endpointIdentification) {
+            onCreate.run();
+            return super.createClientSslEngine(host, port, endpointIdentification);
+        }
     }
 }

@@ -99,7 +99,7 @@ class SafetyRulesTest {
         Map.of("in", replicas, "out", live)
                 .forEach((name, nodes) -> states.put(name, new TopicState(
                         new TopicDescription(name, false, List.of(new TopicPartitionInfo(0, live.get(0), nodes, live))),
-                        Map.of("message.timestamp.type", "LogAppendTime", "cleanup.policy", "delete"))));
+                        Map.of("message.timestamp.type", "LogAppendTime", "cleanup.policy", "delete", "unclean.leader.election.enable", "false"))));
         ClusterState cluster = new ClusterState(live, 2, new TreeMap<>(), List.of(), states, true);
         assertThat(new SafetyRules(cluster, TOPICS).findViolations())
                 .hasSize(violationCount)
