@@ -1,8 +1,5 @@
 package dev.attest;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.common.utils.Utils;
-
 import dev.attest.api.CommittedState;
 import dev.attest.api.QueryException;
 import dev.attest.api.QueryResult;
@@ -16,7 +13,9 @@ import dev.attest.worker.WorkerThreads;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** A worker that {@link Attest#start} has started. Thread-safe. */

@@ -1,11 +1,10 @@
 package dev.attest.peer;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.WorkerId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One process's authenticated connections to other workers. Thread-safe, and no method blocks. */
 public interface PeerNetwork extends AutoCloseable {

@@ -1,8 +1,7 @@
 package dev.attest.runtime;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An actor that collects its deadlines during each step. */
 public abstract class Loop implements Actor, Scheduling {

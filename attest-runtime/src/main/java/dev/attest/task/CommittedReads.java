@@ -1,11 +1,9 @@
 package dev.attest.task;
 
-import dev.attest.runtime.AbandonedCallError;
-
 import dev.attest.control.Agreement;
+import dev.attest.runtime.AbandonedCallError;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
-import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -2,11 +2,10 @@ package dev.attest.task;
 
 import dev.attest.program.InterruptedStoreException;
 import dev.attest.store.KeyValueReader;
+import dev.attest.store.ScanPage;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreException;
 import dev.attest.store.WindowedSetReader;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +38,8 @@ final class GuardedReader implements StateReader {
             }
 
             @Override
-            public List<Map.Entry<byte[], byte[]>> scan(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
-                return callStore(() -> store.scan(from, to, limit, maxValueBytes));
+            public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+                return callStore(() -> store.scanPage(from, to, limit, maxValueBytes));
             }
         };
     }

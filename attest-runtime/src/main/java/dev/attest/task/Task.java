@@ -1,7 +1,5 @@
 package dev.attest.task;
 
-import dev.attest.program.InterruptedStoreException;
-
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.commit.Session;
@@ -12,6 +10,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.PublishedOffset;
+import dev.attest.program.InterruptedStoreException;
 import dev.attest.program.ProcessingException;
 import dev.attest.protocol.EvidenceVerification;
 import dev.attest.protocol.Follower;
@@ -367,7 +366,8 @@ public final class Task {
         try {
             reads.answerAll(copy.open(), task.getAgreement());
         } catch (InterruptedStoreException e) {
-            LOGGER.warn("Task {}: a query failed inside the store, which is verified again: {}", partition, e.getMessage());
+            LOGGER.warn(
+                    "Task {}: a query failed inside the store, which is verified again: {}", partition, e.getMessage());
             task.abandonStore();
             copy.closeAfterError();
             return leavePhase(null, host);

@@ -48,7 +48,8 @@ public final class Worker {
     }
 
     /** Returns the failure of an I/O thread after which this worker must stop, or null. */
-    @Nullable Throwable findFatalError() {
+    @Nullable
+    Throwable findFatalError() {
         Throwable error = environment.log().getFatalError();
         return error != null ? error : environment.peers().getFatalError();
     }

@@ -1,14 +1,10 @@
 package dev.attest.worker;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-
 import dev.attest.runtime.Loop;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Drives each loop of a worker on a thread of its own. */
 public final class WorkerThreads {
@@ -22,7 +18,8 @@ public final class WorkerThreads {
      */
     public static void start(Worker worker, Consumer<@Nullable Throwable> onEnd) {
         List<Loop> loops = worker.getActors();
-        var supervisor = new WorkerSupervisor(loops.toArray(Loop[]::new), worker::findFatalError, worker::closeStores, onEnd);
+        var supervisor =
+                new WorkerSupervisor(loops.toArray(Loop[]::new), worker::findFatalError, worker::closeStores, onEnd);
         Runnable onExit = supervisor::recordExit;
         List<LoopThread> taskThreads = IntStream.range(1, loops.size())
                 .mapToObj(index -> new LoopThread(

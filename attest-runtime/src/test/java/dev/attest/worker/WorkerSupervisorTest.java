@@ -2,8 +2,8 @@ package dev.attest.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.runtime.Loop;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.Loop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

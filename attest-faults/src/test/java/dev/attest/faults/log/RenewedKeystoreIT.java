@@ -26,9 +26,14 @@ class RenewedKeystoreIT {
 
     @Test
     void existingAndNewClientsUseARenewedFileAndItsPassword() throws Exception {
-        SecuredBroker broker = SecuredBroker.start(directory, BrokerOptions.createForTests().withProperty("listener.name.sasl_ssl.ssl.client.auth", "required")
-                .withProperty("ssl.truststore.location", directory.resolve("broker.p12").toString())
-                .withProperty("ssl.truststore.password", SecuredBroker.PASSWORD));
+        SecuredBroker broker = SecuredBroker.start(
+                directory,
+                BrokerOptions.createForTests()
+                        .withProperty("listener.name.sasl_ssl.ssl.client.auth", "required")
+                        .withProperty(
+                                "ssl.truststore.location",
+                                directory.resolve("broker.p12").toString())
+                        .withProperty("ssl.truststore.password", SecuredBroker.PASSWORD));
         try (LocalCluster cluster = broker.cluster();
                 KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
             KeyStore store = KeyStore.getInstance("PKCS12");
@@ -36,19 +41,30 @@ class RenewedKeystoreIT {
             writeKeystore(store, "first-password");
             fixture.settings.putAll(broker.clientSettings());
             fixture.settings.putAll(Map.of(
-                    "config.providers", "file",
-                    "config.providers.file.class", "org.apache.kafka.common.config.provider.FileConfigProvider",
-                    "ssl.keystore.location", directory.resolve("worker.p12"),
-                    "ssl.keystore.password", "${file:" + directory.resolve("secret.properties") + ":password}"));
+                    "config.providers",
+                    "file",
+                    "config.providers.file.class",
+                    "org.apache.kafka.common.config.provider.FileConfigProvider",
+                    "ssl.keystore.location",
+                    directory.resolve("worker.p12"),
+                    "ssl.keystore.password",
+                    "${file:" + directory.resolve("secret.properties") + ":password}"));
             try (Log log = KafkaLog.connect(AttestConfig.of(fixture.settings), fixture.topics.applicationId())) {
                 assertThat(log.getOffsets(fixture.getInput(0))).failsWithin(TIMEOUT);
 
                 char[] password = SecuredBroker.PASSWORD.toCharArray();
-                KeyStore trusted = KeyStore.getInstance(directory.resolve("broker.p12").toFile(), password);
-                store.setKeyEntry("worker", trusted.getKey("mykey", password), "second-password".toCharArray(), trusted.getCertificateChain("mykey"));
+                KeyStore trusted =
+                        KeyStore.getInstance(directory.resolve("broker.p12").toFile(), password);
+                store.setKeyEntry(
+                        "worker",
+                        trusted.getKey("mykey", password),
+                        "second-password".toCharArray(),
+                        trusted.getCertificateChain("mykey"));
                 writeKeystore(store, "second-password");
 
-                await().atMost(TIMEOUT).ignoreExceptions().until(() -> log.getOffsets(fixture.getInput(0)).get().end() == 0);
+                await().atMost(TIMEOUT)
+                        .ignoreExceptions()
+                        .until(() -> log.getOffsets(fixture.getInput(0)).get().end() == 0);
                 assertThat(log.openWriter(UUID.randomUUID())).succeedsWithin(TIMEOUT);
             }
         }

@@ -44,7 +44,8 @@ class SlowBrokerIT {
                 BrokerOptions.createForTests()
                         .withProperty("broker.rack", "rack-{id}")
                         .withProperty("replica.lag.time.max.ms", "6000")
-                        .withProperty("replica.selector.class", "org.apache.kafka.common.replica.RackAwareReplicaSelector"));
+                        .withProperty(
+                                "replica.selector.class", "org.apache.kafka.common.replica.RackAwareReplicaSelector"));
     }
 
     @AfterEach
@@ -63,7 +64,9 @@ class SlowBrokerIT {
         UUID sessionId = UUID.randomUUID();
         TransactionWriter writer = fixture.waitFor(log.openWriter(sessionId));
         fixture.waitFor(fixture.commit(writer, "value"));
-        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> log.fence(sessionId).get());
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> log.fence(sessionId).get());
         assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("value");
     }
 
@@ -79,11 +82,14 @@ class SlowBrokerIT {
         fixture.settings.put("request.timeout.ms", 2 * (int) TIMEOUT.toMillis());
         Log log = fixture.openLog();
         String topic = fixture.getInput(0).topic();
-        try (ProxyRule rule = brokers.proxy().addRule(ProxyRule.Action.HOLD_REQUEST, request -> request.apiKey() == ApiKeys.CREATE_PARTITIONS)) {
+        try (ProxyRule rule = brokers.proxy()
+                .addRule(ProxyRule.Action.HOLD_REQUEST, request -> request.apiKey() == ApiKeys.CREATE_PARTITIONS)) {
             await().atMost(TIMEOUT)
                     .ignoreExceptions()
-                    .until(() -> log.hasMorePartitions(topic, LogFixture.PARTITION_COUNT - 1).get()
-                            && !log.hasMorePartitions(topic, LogFixture.PARTITION_COUNT).get()
+                    .until(() -> log.hasMorePartitions(topic, LogFixture.PARTITION_COUNT - 1)
+                                    .get()
+                            && !log.hasMorePartitions(topic, LogFixture.PARTITION_COUNT)
+                                    .get()
                             && rule.getMatchCount() > 0);
         }
     }
@@ -91,14 +97,19 @@ class SlowBrokerIT {
     @Test
     void leavesAReadReplicaThatIsNoLongerInSync() {
         TopicPartition partition = new TopicPartition("replicated", 0);
-        getResult(brokers.cluster().getAdmin().createTopics(List.of(new NewTopic(partition.topic(), Map.of(0, List.of(0, 1, 2))))).all());
+        getResult(brokers.cluster()
+                .getAdmin()
+                .createTopics(List.of(new NewTopic(partition.topic(), Map.of(0, List.of(0, 1, 2)))))
+                .all());
         fixture.settings.put("client.rack", "rack-2");
         Log log = fixture.openLog();
         long firstOffset = fixture.append(log, partition, "first");
         AtomicBoolean hasAskedFollower = new AtomicBoolean();
         AtomicBoolean isReplicationHeld = new AtomicBoolean();
         try (ProxyRule rule = brokers.proxy().addRule(ProxyRule.Action.HOLD_REQUEST, request -> {
-            if (request.brokerId() == 2 && request.apiKey() == ApiKeys.FETCH && request.clientId().contains("-input-")) {
+            if (request.brokerId() == 2
+                    && request.apiKey() == ApiKeys.FETCH
+                    && request.clientId().contains("-input-")) {
                 hasAskedFollower.set(true);
             }
             return isReplicationHeld.get() && request.clientId().contains("broker-2-fetcher");

@@ -1,40 +1,38 @@
 package dev.attest.faults.log;
 
-import javax.net.ssl.SSLEngine;
-import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
-
-import java.util.HashMap;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.Attest;
-import dev.attest.faults.process.PaymentsJob;
-import dev.attest.harness.cluster.ChildProcess;
-import dev.attest.harness.load.Workload;
 import dev.attest.RunningWorker;
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Topic;
 import dev.attest.config.AttestConfig;
+import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.Workload;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.log.kafka.KafkaLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLEngine;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
 import javax.security.auth.callback.PasswordCallback;
 import javax.security.auth.login.AppConfigurationEntry;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.security.auth.AuthenticateCallbackHandler;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -47,7 +45,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each long-lived thread recovers or stops the worker, and user code in a read does neither. */
 class ThreadFailureIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
-    private static final KeyValueSpec<String, String> VALUES = KeyValueSpec.of("values", Serdes.String(), Serdes.String());
+    private static final KeyValueSpec<String, String> VALUES =
+            KeyValueSpec.of("values", Serdes.String(), Serdes.String());
 
     @AutoClose
     private static LocalCluster real;
@@ -55,7 +54,8 @@ class ThreadFailureIT {
     private static Map<String, Object> securedSettings;
 
     @AutoClose
-    private final VirtualCluster cluster = new VirtualCluster(real.getNodes().get(0).port());
+    private final VirtualCluster cluster =
+            new VirtualCluster(real.getNodes().get(0).port());
 
     @AutoClose
     private final KafkaFixture fixture = KafkaFixture.createWithTopics(real);
@@ -81,8 +81,10 @@ class ThreadFailureIT {
         fixture.append(fixture.openLog(), fixture.getInput(0), "first");
         try (Log log = KafkaLog.connect(createVirtualConfig(), fixture.topics.applicationId())) {
             cluster.malformedApis.addAll(List.of(ApiKeys.LIST_OFFSETS, ApiKeys.FETCH, ApiKeys.PRODUCE));
-            assertThat(fixture.waitFor(log.getOffsets(fixture.getInput(0))).end()).isEqualTo(1);
-            assertThat(log.append(fixture.getInput(0), null, LogFixture.encode("second"))).failsWithin(TIMEOUT);
+            assertThat(fixture.waitFor(log.getOffsets(fixture.getInput(0))).end())
+                    .isEqualTo(1);
+            assertThat(log.append(fixture.getInput(0), null, LogFixture.encode("second")))
+                    .failsWithin(TIMEOUT);
             assertThat(fixture.readThroughBarrier(log, fixture.getInput(0))).containsExactly("first", "second");
             assertThat(cluster.malformedApis).isEmpty();
         }
@@ -94,7 +96,9 @@ class ThreadFailureIT {
             FailingCallbackHandler.onConfigure = () -> throwUnchecked(new IllegalStateException("injected"));
             LogReader reader = log.openReader(LogReader.Purpose.CHANGELOG);
             CursorProbe failed = new CursorProbe(reader, fixture.getInput(1), 0);
-            await().atMost(TIMEOUT).until(() -> CompletableFuture.runAsync(failed::drain, Runnable::run).isCompletedExceptionally());
+            await().atMost(TIMEOUT)
+                    .until(() -> CompletableFuture.runAsync(failed::drain, Runnable::run)
+                            .isCompletedExceptionally());
             assertThat(log.append(fixture.getInput(0), null, null)).failsWithin(TIMEOUT);
 
             removeFaults();
@@ -119,7 +123,11 @@ class ThreadFailureIT {
             }
         };
         try (RunningWorker worker = startWorker()) {
-            assertThat(worker.getTermination()).failsWithin(TIMEOUT).withThrowableThat().havingCause().isSameAs(error);
+            assertThat(worker.getTermination())
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .havingCause()
+                    .isSameAs(error);
         }
     }
 
@@ -181,11 +189,19 @@ class ThreadFailureIT {
         await().atMost(TIMEOUT)
                 .failFast(() -> worker.getTermination().isDone())
                 .ignoreExceptions()
-                .until(() -> worker.readCommitted(0, state -> value.equals(state.getKeyValueStore(VALUES).get("key"))).get());
+                .until(() -> worker.readCommitted(
+                                0,
+                                state -> value.equals(
+                                        state.getKeyValueStore(VALUES).get("key")))
+                        .get());
     }
 
     private AttestConfig createVirtualConfig() {
-        return createConfig(Map.of(AttestConfig.BOOTSTRAP_SERVERS, "127.0.0.1:" + cluster.bootstrapPort, "security.protocol", "SASL_PLAINTEXT"));
+        return createConfig(Map.of(
+                AttestConfig.BOOTSTRAP_SERVERS,
+                "127.0.0.1:" + cluster.bootstrapPort,
+                "security.protocol",
+                "SASL_PLAINTEXT"));
     }
 
     private AttestConfig createConfig(Map<String, Object> overrides) {

@@ -1,14 +1,11 @@
 package dev.attest.log.kafka;
 
-import dev.attest.log.ThreadSupervisor;
-import java.util.function.Function;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.attest.log.kafka.protocol.CredentialSource;
-
 import dev.attest.log.LogReader;
 import dev.attest.log.SilenceTimer;
+import dev.attest.log.ThreadSupervisor;
 import dev.attest.log.Traffic;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.CredentialSource;
 import dev.attest.log.kafka.protocol.TrafficCounter;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +13,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -156,7 +155,10 @@ final class ClientSettings {
     }
 
     private Map<String, Object> merge(
-            Function<KafkaConfig, Map<String, Object>> overrides, String role, Map<String, Object> defaults, Map<String, Object> required) {
+            Function<KafkaConfig, Map<String, Object>> overrides,
+            String role,
+            Map<String, Object> defaults,
+            Map<String, Object> required) {
         Map<String, Object> settings = new HashMap<>(Map.of(
                 "client.id", config.getApplicationId(),
                 "request.timeout.ms", REQUEST_TIMEOUT_MS,
@@ -171,7 +173,14 @@ final class ClientSettings {
         settings.putAll(defaults);
         settings.putAll(overrides.apply(config));
         settings.putAll(required);
-        settings.put(CredentialSource.SETTING, credentials.computeIfAbsent(role, unused -> new CredentialSource(() -> overrides.apply(config.resolveProviders()), supervisor, BrokerConnections::getNowMs)));
+        settings.put(
+                CredentialSource.SETTING,
+                credentials.computeIfAbsent(
+                        role,
+                        unused -> new CredentialSource(
+                                () -> overrides.apply(config.resolveProviders()),
+                                supervisor,
+                                BrokerConnections::getNowMs)));
         settings.put(BrokerConnections.SILENCE_TIMER, silence);
         settings.put(TrafficCounter.SETTING, Objects.requireNonNull(counters.get(role)));
         settings.put("client.id", settings.get("client.id") + "-" + role + "-" + CLIENT_COUNT.incrementAndGet());

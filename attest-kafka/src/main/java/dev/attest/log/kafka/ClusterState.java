@@ -1,10 +1,9 @@
 package dev.attest.log.kafka;
 
-import java.util.stream.Stream;
-
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 
 /**
@@ -53,6 +52,9 @@ record ClusterState(
         Stream<Node> replicas = topics.values().stream()
                 .flatMap(topic -> topic.description().partitions().stream())
                 .flatMap(partition -> partition.replicas().stream());
-        return Stream.concat(brokers.stream(), replicas).mapToInt(Node::id).distinct().count();
+        return Stream.concat(brokers.stream(), replicas)
+                .mapToInt(Node::id)
+                .distinct()
+                .count();
     }
 }

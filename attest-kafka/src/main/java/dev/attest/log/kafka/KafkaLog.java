@@ -1,7 +1,5 @@
 package dev.attest.log.kafka;
 
-import java.util.Iterator;
-
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LeaderChanges;
@@ -30,6 +28,7 @@ import dev.attest.log.kafka.protocol.ProducerThrottle;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.TransactionalProducer;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -95,10 +94,13 @@ public final class KafkaLog implements Log {
         settings = new ClientSettings(config);
         try {
             AbstractConfig requestConfig = settings.createRequestConfig();
-            Supplier<BrokerConnections> factory = () -> new BrokerConnections(requestConfig, BrokerConnections.CONNECT_TIMEOUT_MS);
+            Supplier<BrokerConnections> factory =
+                    () -> new BrokerConnections(requestConfig, BrokerConnections.CONNECT_TIMEOUT_MS);
             // The first instance validates the settings on the caller's thread.
             Iterator<BrokerConnections> first = List.of(factory.get()).iterator();
-            requests = new RequestLoop(() -> first.hasNext() ? first.next() : factory.get(), requestConfig.getInt("default.api.timeout.ms"));
+            requests = new RequestLoop(
+                    () -> first.hasNext() ? first.next() : factory.get(),
+                    requestConfig.getInt("default.api.timeout.ms"));
         } catch (KafkaException e) {
             throw config.createException("Cannot create a Kafka client: " + Futures.describeError(e), e);
         }
@@ -215,8 +217,8 @@ public final class KafkaLog implements Log {
             UUID producerId, ProducerThrottle throttle, int turnCount) {
         return Futures.translateFailure(
                 "start session " + SessionIds.getSessionId(producerId),
-                () -> addChild(() ->
-                                new KafkaTransactionWriter(requests, settings.getSupervisor(), turnCount, () -> markerGuard, children::remove))
+                () -> addChild(() -> new KafkaTransactionWriter(
+                                requests, settings.getSupervisor(), turnCount, () -> markerGuard, children::remove))
                         .initialize(
                                 () -> new TransactionalProducer(
                                         settings.createWriterSettings(topics.getTransactionalId(producerId)),

@@ -1,9 +1,8 @@
 package dev.attest.log.kafka;
 
-import dev.attest.log.ThreadSupervisor;
-
 import dev.attest.log.BatchPage;
 import dev.attest.log.TaskOutputs;
+import dev.attest.log.ThreadSupervisor;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerDelay;
 import dev.attest.log.kafka.marker.MarkerGuard;
@@ -312,8 +311,8 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             return call.call();
         } catch (Exception | Error e) {
             if (e instanceof Error) {
- supervisor.reportFatalError(e);
-}
+                supervisor.reportFatalError(e);
+            }
             failure = e;
             close();
             throw new CompletionException(e);

@@ -1,7 +1,6 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.kafka.protocol.BrokerConnections;
-
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.HashMap;
@@ -44,10 +43,11 @@ final class PartitionCountCheck {
     CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount) {
         if (mayAskController && BrokerConnections.getNowMs() >= controllerRetryAtMs) {
             return askController(topic, partitionCount)
-                    .exceptionallyCompose(error -> askAllBrokers(topic, partitionCount).thenApply(hasMore -> {
-                        controllerRetryAtMs = BrokerConnections.getNowMs() + CONTROLLER_RETRY_DELAY_MS;
-                        return hasMore;
-                    }));
+                    .exceptionallyCompose(error -> askAllBrokers(topic, partitionCount)
+                            .thenApply(hasMore -> {
+                                controllerRetryAtMs = BrokerConnections.getNowMs() + CONTROLLER_RETRY_DELAY_MS;
+                                return hasMore;
+                            }));
         }
         return askAllBrokers(topic, partitionCount).whenComplete((hasMore, error) -> {
             if (error != null) {

@@ -1,7 +1,5 @@
 package dev.attest.log.kafka;
 
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.log.Topics;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -93,13 +92,24 @@ class SafetyRulesTest {
     @ParameterizedTest
     @CsvSource({"1, 0", "3, 1"})
     void unreplicatedOutputIsRefusedWhileTheOtherBrokersAreDown(int brokerCount, int violationCount) {
-        List<Node> replicas = IntStream.range(0, brokerCount).mapToObj(id -> new Node(id, "", -1)).toList();
+        List<Node> replicas = IntStream.range(0, brokerCount)
+                .mapToObj(id -> new Node(id, "", -1))
+                .toList();
         List<Node> live = replicas.subList(0, 1);
         NavigableMap<String, TopicState> states = new TreeMap<>();
         Map.of("in", replicas, "out", live)
-                .forEach((name, nodes) -> states.put(name, new TopicState(
-                        new TopicDescription(name, false, List.of(new TopicPartitionInfo(0, live.get(0), nodes, live))),
-                        Map.of("message.timestamp.type", "LogAppendTime", "cleanup.policy", "delete", "unclean.leader.election.enable", "false"))));
+                .forEach((name, nodes) -> states.put(
+                        name,
+                        new TopicState(
+                                new TopicDescription(
+                                        name, false, List.of(new TopicPartitionInfo(0, live.get(0), nodes, live))),
+                                Map.of(
+                                        "message.timestamp.type",
+                                        "LogAppendTime",
+                                        "cleanup.policy",
+                                        "delete",
+                                        "unclean.leader.election.enable",
+                                        "false"))));
         ClusterState cluster = new ClusterState(live, 2, new TreeMap<>(), List.of(), states, true);
         assertThat(new SafetyRules(cluster, TOPICS).findViolations())
                 .hasSize(violationCount)

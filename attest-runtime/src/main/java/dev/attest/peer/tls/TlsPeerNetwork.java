@@ -1,13 +1,11 @@
 package dev.attest.peer.tls;
 
-import org.jspecify.annotations.Nullable;
-import dev.attest.log.ThreadSupervisor;
-
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.PeerSettings;
 import dev.attest.control.PeerEndpoint;
 import dev.attest.control.WorkerId;
+import dev.attest.log.ThreadSupervisor;
 import dev.attest.peer.PeerDirectory;
 import dev.attest.peer.PeerException;
 import dev.attest.peer.PeerHandler;
@@ -23,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,8 +93,9 @@ public final class TlsPeerNetwork implements PeerNetwork {
                 key.createContext(fingerprint -> directory.findWorker(fingerprint) != null), directory, threads);
         port.bindListener();
         PeerEndpoint endpoint = port.createEndpoint(key.getFingerprint());
-        threads.execute(() -> supervisor.runJob(() -> new PeerServer(context, handlers, () -> isolationSource.getAsLong())
-                .acceptConnections(port.listener())));
+        threads.execute(() ->
+                supervisor.runJob(() -> new PeerServer(context, handlers, () -> isolationSource.getAsLong())
+                        .acceptConnections(port.listener())));
         started.complete(context);
         LOGGER.info("Accepting peer connections at {}", endpoint.formatAddress());
         return endpoint;

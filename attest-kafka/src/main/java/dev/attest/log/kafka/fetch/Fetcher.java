@@ -1,8 +1,5 @@
 package dev.attest.log.kafka.fetch;
 
-import java.util.stream.Stream;
-import org.apache.kafka.common.PartitionInfo;
-
 import dev.attest.log.Cursor;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.kafka.fetch.BrokerFetcher.Pacing;
@@ -18,11 +15,13 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataSnapshot;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +160,8 @@ public final class Fetcher implements AutoCloseable {
         boolean isMetadataOld = connections.getMetadata().lastSuccessfulUpdate() < idleLimitMs;
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;
-            if (isMetadataOld && (state.lastBatchMs < idleLimitMs || state.readReplicaId != PartitionState.NO_REPLICA)) {
+            if (isMetadataOld
+                    && (state.lastBatchMs < idleLimitMs || state.readReplicaId != PartitionState.NO_REPLICA)) {
                 isMetadataOld = false;
                 connections.refreshMetadata();
             }

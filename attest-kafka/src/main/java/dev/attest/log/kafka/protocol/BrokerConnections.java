@@ -323,10 +323,7 @@ public final class BrokerConnections implements AutoCloseable {
 
     /** Sends a request that the broker may hold for {@code waitMs} before its timeout starts. */
     public void sendLongPoll(
-            Node broker,
-            AbstractRequest.Builder<?> request,
-            int waitMs,
-            RequestCompletionHandler handler) {
+            Node broker, AbstractRequest.Builder<?> request, int waitMs, RequestCompletionHandler handler) {
         long nowMs = getNowMs();
         Connection connection = findConnection(broker);
         connection.responseDeadlineMs = nowMs + waitMs + SILENCE_TIMEOUT_MS;
@@ -335,7 +332,8 @@ public final class BrokerConnections implements AutoCloseable {
         client.send(
                 client.newClientRequest(broker.idString(), request, nowMs, true, totalTimeoutMs, response -> {
                     connection.responseDeadlineMs = NEVER;
-                    connection.timeout.finishRequest(response.wasTimedOut(), response.requestLatencyMs() - waitMs, response.receivedTimeMs());
+                    connection.timeout.finishRequest(
+                            response.wasTimedOut(), response.requestLatencyMs() - waitMs, response.receivedTimeMs());
                     if (response.wasDisconnected()) {
                         refresher.requestProbe();
                     } else {

@@ -1,12 +1,11 @@
 package dev.attest.log.kafka.protocol;
 
-import java.util.Map;
-import java.util.HashMap;
-
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -121,18 +120,20 @@ final class MetadataRefresher extends ManualMetadataUpdater {
             MetadataRequest.Builder request = update != null
                     ? update.requestBuilder
                     : new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false);
-            AdaptiveTimeout timeout = timeouts.computeIfAbsent(source.id(), unused -> new AdaptiveTimeout(requestTimeoutMs));
+            AdaptiveTimeout timeout =
+                    timeouts.computeIfAbsent(source.id(), unused -> new AdaptiveTimeout(requestTimeoutMs));
             client.send(
                     client.newClientRequest(
                             source.idString(),
                             request,
                             nowMs,
                             /* expectResponse= */ true,
-timeout.startRequest(nowMs),
+                            timeout.startRequest(nowMs),
                             response -> {
-timeout.finishRequest(response.wasTimedOut(), response.requestLatencyMs(), response.receivedTimeMs());
-handleResponse(source, update, response);
-}),
+                                timeout.finishRequest(
+                                        response.wasTimedOut(), response.requestLatencyMs(), response.receivedTimeMs());
+                                handleResponse(source, update, response);
+                            }),
                     nowMs);
             nextRequestMs = nowMs + RETRY_INTERVAL_MS;
             prefersLastSource = false;

@@ -44,7 +44,8 @@ final class SetupTimeouts {
     /** Must follow each poll of {@code client}, before a request makes a new connection busy. */
     void closeExpiredAttempts(NetworkClient client, long nowMs) {
         attempts.values()
-                .removeIf(attempt -> client.isReady(attempt.node, nowMs) || client.throttleDelayMs(attempt.node, nowMs) > 0);
+                .removeIf(attempt ->
+                        client.isReady(attempt.node, nowMs) || client.throttleDelayMs(attempt.node, nowMs) > 0);
         attempts.forEach((id, attempt) -> {
             KafkaChannel channel = selector.channel(id);
             if (channel == null) {
@@ -56,7 +57,9 @@ final class SetupTimeouts {
                     attempt.handshakeTimeoutCount++;
                     client.disconnect(id);
                 }
-            } else if (elapsedMs > Math.min(maxConnectTimeoutMs, Math.scalb((double) connectTimeoutMs, attempt.connectTimeoutCount))) {
+            } else if (elapsedMs
+                    > Math.min(
+                            maxConnectTimeoutMs, Math.scalb((double) connectTimeoutMs, attempt.connectTimeoutCount))) {
                 attempt.connectTimeoutCount++;
                 client.disconnect(id);
             }

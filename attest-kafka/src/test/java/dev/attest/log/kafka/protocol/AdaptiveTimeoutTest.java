@@ -18,7 +18,8 @@ class AdaptiveTimeoutTest {
         }
         nowMs += 5_000;
         timeout.finishRequest(false, 5_000, nowMs);
-        assertThat(timeout.startRequest(nowMs + AdaptiveTimeout.RESET_DELAY_MS - 1)).isEqualTo(32_000);
+        assertThat(timeout.startRequest(nowMs + AdaptiveTimeout.RESET_DELAY_MS - 1))
+                .isEqualTo(32_000);
         assertThat(timeout.startRequest(nowMs + AdaptiveTimeout.RESET_DELAY_MS)).isEqualTo(2_000);
     }
 }
