@@ -10,6 +10,8 @@
 
 A reader that makes no progress for 5 s stops counting, so an unreachable partition cannot block other rebuilds. Taking its memory away was rejected, because a slow link would then never complete a commit. So the bound is soft while many readers are stuck inside commits.
 
+One worker then rebuilt 2,048 tasks without an exit: 2.2 GB of values with a heap of 1,200 MB, and 600 MB with a heap of 400 MB (n=1 each). With the small heap it had not loaded 2.2 GB after 240 s on an overloaded machine, so that rebuild was not tried.
+
 **Cost.** A reader that has waited fetches its commit's first part again. An uncached value is read twice if a call reads and then replaces it.
 
 **Tests.** `FollowerTest.rebuildsTakeTurnsAtLargeCommitsAndPassAPausedOne`, `LargeValueTest`.
