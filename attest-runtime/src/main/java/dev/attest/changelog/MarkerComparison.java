@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.control.OutputOffsets;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.LogDescription;
 import dev.attest.log.OutputIndex;
@@ -31,6 +32,9 @@ final class MarkerComparison {
     private final List<String> losses = new ArrayList<>();
     private @Nullable Request<LogDescription> outputTopics;
     private @Nullable TransactionScan outputScan;
+
+    /** Those of the aborted commit, raised so that its committed results do not count as a later commit's. */
+    private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
 
     /** {@code firstOffset} is that of the transaction's first batch in the changelog. */
     MarkerComparison(Changelog changelog, TransactionId transaction, long firstOffset) {
@@ -65,6 +69,9 @@ final class MarkerComparison {
             }
             remainingRanges.remove(range.partition());
         }
+        if (!abortedParts.isEmpty() && !outputOffsets.equals(OutputOffsets.EMPTY)) {
+            abortedParts.get(abortedParts.size() - 1).headers().add(OutputHeader.encodeHeader(outputOffsets));
+        }
         return true;
     }
 
@@ -76,8 +83,7 @@ final class MarkerComparison {
                 transactions.addAll(index.repairedTransactions());
                 index.ranges().forEach(range -> remainingRanges.put(range.partition(), range));
             } else if (changelogScan.hasMarker(BatchHeader.Kind.ABORT)) {
-                // Without its OutputHeader, by which the torn transaction's committed results would be a later
-                // commit's.
+                outputOffsets = OutputHeader.decodeHeader(record.headers());
                 abortedParts.add(new ProducerRecord<>(record.topic(), record.partition(), null, record.value()));
             }
         }
@@ -103,6 +109,10 @@ final class MarkerComparison {
         }
         outputScan = null;
         recordMarker(partition, scan);
+        Long offset = outputOffsets.findOffset(topic.id());
+        if (offset != null && partition.partition() == changelog.partition().partition()) {
+            outputOffsets = outputOffsets.withOffset(topic.id(), Math.max(offset, scan.getRecordEndOffset()));
+        }
         int missingCount = range.recordCount() - scan.getRecords().size();
         if (!scan.isCertain()) {
             losses.add(unknownOutcome);

@@ -22,6 +22,7 @@ final class TransactionScan {
 
     private boolean isFinished;
     private boolean hasGap;
+    private long recordEndOffset;
     private BatchHeader.@Nullable Kind marker;
 
     TransactionScan(Changelog changelog, TransactionId transaction, OutputIndex.Range range) {
@@ -65,6 +66,7 @@ final class TransactionScan {
         } else if (epochDistance == 0 && batch.kind() == BatchHeader.Kind.TRANSACTIONAL) {
             isAfterBatch = true;
             for (ConsumerRecord<byte[], byte[]> record : page.decodeRecords(batch)) {
+                recordEndOffset = record.offset() + 1;
                 long index = batch.baseSequence() + record.offset() - batch.baseOffset() - range.firstSequence();
                 if (index >= 0 && index < range.recordCount()) {
                     hasGap |= index != records.size();
@@ -92,6 +94,11 @@ final class TransactionScan {
     /** Returns whether a record is missing before the last one found. */
     boolean hasGap() {
         return hasGap;
+    }
+
+    /** Returns the offset after the transaction's last record that the partition holds, or 0. */
+    long getRecordEndOffset() {
+        return recordEndOffset;
     }
 
     PackedRecords getRecords() {

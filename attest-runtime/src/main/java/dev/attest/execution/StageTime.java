@@ -37,7 +37,7 @@ public final class StageTime {
         return !application.windows().isEmpty()
                 && application.timers().isEmpty()
                 && sources.size() < application.inputs().size()
-                && sources.size() * taskCount > 1
+                && (application.inputs().size() - 1) * taskCount > 1
                 && sources.stream().allMatch(input -> input.mode() == InputMode.UNTIMED);
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
+import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
@@ -95,6 +96,27 @@ class StageTimeTest {
         IntStream.of(29_000, 40_000, 45_000).forEach(timeMs -> driver.send(INPUT, "key", "a", timeMs));
 
         assertThat(Fixtures.readLines(driver)).containsExactly("all=1@40999");
+    }
+
+    @Test
+    void secondStageOfASingleTaskIsNotLate() {
+        Topic<String, String> second = Topic.managed("second", Serdes.String(), Serdes.String());
+        TestDriver driver = new TestDriver(Application.builder()
+                .addOutput(OUTPUT)
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addRepartition(STAGE, Processors.forward(second))
+                .addRepartition(
+                        second,
+                        task -> record -> task.getWindowStore(WINDOWS)
+                                .update("all", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                .addWindows(
+                        WINDOWS,
+                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()))
+                .build());
+        driver.send(INPUT, "key", "", 0);
+        driver.send(INPUT, "key", "", 60_000);
+
+        assertThat(Fixtures.readLines(driver)).containsExactly("all=1@999");
     }
 
     private void sendRounds() {

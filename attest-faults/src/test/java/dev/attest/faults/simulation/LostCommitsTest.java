@@ -13,7 +13,9 @@ import dev.attest.recovery.Resume;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,33 @@ class LostCommitsTest extends RecoveryTestBase {
         assertThat(countResultsOfOneMoreInput())
                 .as("results of the two inputs since the loss")
                 .isEqualTo(2);
+    }
+
+    @Test
+    void repairOfATornTransactionKeepsTheEvidenceOfLaterCommits() {
+        var earlierOffsets = Map.copyOf(environment.cluster().getGroupOffsets());
+        AtomicBoolean isTorn = new AtomicBoolean();
+        environment
+                .cluster()
+                .getTransactionLog()
+                .tearTransaction(new SimulatedTransactionLog.Conflict(false, partition -> {
+                    isTorn.set(true);
+                    return partition.equals(getChangelog().getName());
+                }));
+        producer.appendToAll();
+        machine.setEnabled(true);
+        assertThat(scheduler.runUntil(isTorn::get, 60_000)).isTrue();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+        SimulatedPartition control =
+                environment.cluster().getPartition(environment.getTopics().getControl());
+        long controlEnd = control.getOffsets().end();
+        commitAndLoseTail();
+        environment.cluster().getGroupOffsets().putAll(earlierOffsets);
+        control.loseTail(controlEnd);
+
+        assertHalts(OUTPUT_REASON);
     }
 
     @Test

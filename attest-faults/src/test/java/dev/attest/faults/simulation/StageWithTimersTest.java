@@ -8,8 +8,11 @@ import dev.attest.api.InputRecord;
 import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
+import dev.attest.api.WindowedSetSpec;
 import dev.attest.faults.KnownBug;
 import dev.attest.testkit.TestDriver;
+import java.time.Duration;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 
@@ -46,5 +49,73 @@ class StageWithTimersTest {
                 .extracting(InputRecord::getValue)
                 .as("the timer follows the earlier records of both source tasks")
                 .containsExactly("record", "record", "timer");
+    }
+
+    @Test
+    @KnownBug("results of one ID with equal timestamps")
+    void setWaitsForTheBacklogOfEachSourceTask() {
+        var seen = WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofSeconds(20));
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addStore(seen)
+                        .addOutput(OUTPUT)
+                        .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                        .addRepartition(
+                                STAGE,
+                                Processors.deduplicate(seen, InputRecord::requireValue, Processors.forward(OUTPUT)))
+                        .build(),
+                2);
+        for (int partition = 0; partition < 2; partition++) {
+            driver.sendToPartition(INPUT, partition, "key", "first", 0);
+            driver.sendToPartition(INPUT, partition, "key", "second", 60_000);
+        }
+
+        assertThat(driver.readOutput(OUTPUT))
+                .extracting(InputRecord::getValue)
+                .as("results of one ID with equal timestamps")
+                .containsExactly("first", "second");
+    }
+
+    @Test
+    @KnownBug("results of the second level of windows")
+    void windowWaitsForWhatAnEarlierWindowRepartitions() {
+        Topic<String, String> second = Topic.managed("second", Serdes.String(), Serdes.String());
+        var inner =
+                WindowSpec.tumbling("inner", Serdes.String(), Serdes.String(), Duration.ofSeconds(2), Duration.ZERO);
+        var outer = WindowSpec.tumbling(
+                "outer", Serdes.String(), Serdes.String(), Duration.ofSeconds(2), Duration.ofSeconds(20));
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addOutput(OUTPUT)
+                        .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                        .addRepartition(
+                                STAGE,
+                                task -> record -> task.getWindowStore(inner)
+                                        .update("key", record.getTimestampMs(), () -> "", text -> "counted"))
+                        .addWindows(
+                                inner,
+                                task -> (key, window, text) ->
+                                        task.getOutput(second).emit(key, text))
+                        .addRepartition(
+                                second,
+                                task -> record -> task.getWindowStore(outer)
+                                        .update(
+                                                "key",
+                                                record.getTimestampMs(),
+                                                () -> "",
+                                                text -> record.requireValue()))
+                        .addWindows(
+                                outer,
+                                task -> (key, window, text) ->
+                                        task.getOutput(OUTPUT).emit(key, text))
+                        .build(),
+                2);
+        driver.send(INPUT, "key", "", 0);
+        driver.send(INPUT, "key", "", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .extracting(InputRecord::getValue)
+                .as("results of the second level of windows")
+                .containsExactly("counted");
     }
 }
