@@ -58,8 +58,8 @@ final class SetupTimeouts {
                     client.disconnect(id);
                 }
             } else if (elapsedMs
-                    > Math.min(
-                            maxConnectTimeoutMs, Math.scalb((double) connectTimeoutMs, attempt.connectTimeoutCount))) {
+                    > Math.min(maxConnectTimeoutMs, (long)
+                            Math.scalb((double) connectTimeoutMs, attempt.connectTimeoutCount))) {
                 attempt.connectTimeoutCount++;
                 client.disconnect(id);
             }
