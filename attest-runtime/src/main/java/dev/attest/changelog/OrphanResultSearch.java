@@ -58,7 +58,7 @@ final class OrphanResultSearch {
     boolean poll(boolean awaitsMarkers) {
         if (changelogScan.getPosition() < changelogEnd) {
             changelogScan.pollBatches().stream()
-                    .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
+                    .filter(batch -> !batch.isMarker())
                     .forEach(changelogBatches::add);
         }
         if (needsOutputBatches(awaitsMarkers)) {

@@ -197,9 +197,7 @@ public final class SimulatedPartition {
     BatchPage readBatches(long offset) {
         List<BatchHeader> batches = entries.subList(findIndex(offset), entries.size()).stream()
                 .limit(MAX_PAGE_BATCH_COUNT)
-                .map(entry -> entry.transaction() == null || lostMarkers.contains(entry.transaction())
-                        ? new BatchHeader(entry.offset(), entry.offset(), -1, -1, BatchHeader.Kind.PLAIN)
-                        : entry.transaction().createBatchHeader(name, entry.offset(), entry.record() == null))
+                .map(this::createBatchHeader)
                 .toList();
         long nextOffset = batches.isEmpty()
                 ? Math.max(offset, endOffset)
@@ -268,5 +266,20 @@ public final class SimulatedPartition {
         int index = Collections.binarySearch(
                 entries, new Entry(offset, 0, 0, null, null), Comparator.comparingLong(Entry::offset));
         return index >= 0 ? index : -index - 1;
+    }
+
+    private BatchHeader createBatchHeader(Entry entry) {
+        if (entry.transaction() == null) {
+            return new BatchHeader(entry.offset(), entry.offset(), -1, -1, BatchHeader.Kind.PLAIN);
+        }
+        BatchHeader header = entry.transaction().createBatchHeader(name, entry.offset(), entry.record() == null);
+        return lostMarkers.contains(entry.transaction())
+                ? new BatchHeader(
+                        entry.offset(),
+                        entry.offset(),
+                        header.producerId(),
+                        header.producerEpoch(),
+                        BatchHeader.Kind.PLAIN)
+                : header;
     }
 }
