@@ -8,9 +8,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One task's stream time, and the times that the current record gives to the entries that expire. */
-final class TaskTime {
+public final class TaskTime {
     /** A timestamp that leads the brokers' clock by more is invalid, as is a negative one. */
-    static final long MAX_LEAD_MS = 3_600_000;
+    public static final long MAX_LEAD_MS = 3_600_000;
 
     private static final String ATTRIBUTE_PREFIX = "time:";
     private static final String PENDING_ATTRIBUTE_NAME = "pending-time";

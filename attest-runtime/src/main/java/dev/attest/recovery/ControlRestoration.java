@@ -75,7 +75,7 @@ final class ControlRestoration {
     }
 
     /** An operator's commits of positions name no store. */
-    private static List<StoreDefinition> listCommittedStores(ChangelogSource source, int partition) {
+    static List<StoreDefinition> listCommittedStores(ChangelogSource source, int partition) {
         OffsetRange range = source.getOffsets(partition);
         List<StoreDefinition> stores = new ArrayList<>();
         long startOffset = range.end();

@@ -55,6 +55,9 @@ final class PositionPlan {
         }
         TopicPartition input = new TopicPartition(topic, partition);
         boolean isFormer = FormerPositions.isFormer(position);
+        if (FormerPositions.isUndecided(position)) {
+            checkImportOffset(input, target.offset());
+        }
         TaskResults task = isFormer || isUncertain ? findResults() : null;
         if (task != null && !task.input().equals(input)) {
             task = null;
@@ -112,6 +115,24 @@ final class PositionPlan {
         return task;
     }
 
+    private void checkImportOffset(TopicPartition input, long offset) {
+        TaskImports imports = TaskImports.findImports(log, partition, progress);
+        if (imports != null && imports.partition().equals(input) && policy.equals(ResultPolicy.EXACT)) {
+            requireAcceptance(
+                    imports.matchesMirrorOffset(offset, last),
+                    "offset " + offset + " of " + input.topic()
+                            + " can skip or repeat imported rows. Give the record that had offset "
+                            + FormerPositions.getOffset(progress, input.topic())
+                            + ", or pass --results-match if this is that record");
+        }
+    }
+
+    /** Returns whether the task can have written results. Those before its handover is final are the other system's. */
+    private boolean mayHaveResults(String topic) {
+        TaskImports imports = TaskImports.findImports(log, partition, FormerPositions.getProgress(log, last));
+        return InputMoves.getHandover(progress, topic).isFinal() || imports == null || imports.mayHaveTakenOver(topic);
+    }
+
     private void requireFirstUnread(TopicPartition input, long offset) {
         InputPosition unread = InputProbe.findFirstUnread(
                 log, input, Objects.requireNonNull(progress.positions().get(input.topic())));
@@ -131,6 +152,17 @@ final class PositionPlan {
     /** Handles an input that has the offsets which the state and the results name. */
     private void alignOffsets(TaskResults task) {
         String topic = task.input().topic();
+        if (!mayHaveResults(topic)) {
+            return;
+        }
+        if (InputMoves.getHandover(progress, topic).equals(HandoverState.HELD)) {
+            requireAcceptance(
+                    task.getEndOffset() == 0 || policy.mayRepeat() || policy.isMatchConfirmed(),
+                    "its state precedes the cut-over, but a lost commit can have taken over " + topic
+                            + ". Reseed from a newer disk. Pass --results-match if only the old system has written results, or"
+                            + " --repeat-results");
+            return;
+        }
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         if (!policy.maySkip() && task.lacksResults(log, progress)) {
@@ -226,8 +258,20 @@ final class PositionPlan {
                             + ". Reseed from a newer disk, or pass --repeat-results to continue with a state that lacks those records");
             return;
         }
+        if (!policy.mayRepeat()) {
+            String hazard = ReplayHazards.findHazard(
+                    log, partition, progress, task.inputs().readRecords(range.start(), range.end(), Integer.MAX_VALUE));
+            requireAcceptance(
+                    hazard == null,
+                    "a replay of " + topic + " can give other totals than its results have, because " + hazard
+                            + ". Reseed from a newer disk, or pass --repeat-results to accept the replay");
+        }
+        HandoverState handover = InputMoves.getHandover(progress, topic);
         setPosition(topic, range.start());
-        progress = new HandoverState(range.start(), range.end(), true).replaceAttribute(progress, topic);
+        // Only a record of the import topic ends a cut-over, and 'attest cutover' recognises it by its start offset.
+        progress = new HandoverState(
+                        handover.isFinal() ? range.start() : handover.startOffset(), range.end(), handover.isFinal())
+                .replaceAttribute(progress, topic);
     }
 
     /** Keeps the leader epoch of an unchanged position. */

@@ -202,6 +202,8 @@ public final class Repin {
                         || (formerIds.isEmpty()
                                 && log.getSource().getOffsets(partition).end() == 0))) {
             reason = "the changelog has lost every commit. Reseed the task from a disk, then resume it";
+        } else {
+            reason = TaskImports.describeStaleHandover(log, partition, progress, formerIds);
         }
         if (reason == null) {
             return;

@@ -19,5 +19,6 @@ import org.jspecify.annotations.Nullable;
 public record ResultFormat(
         Set<String> storeNames,
         Topic<?, ?> auxiliaryInput,
+        ImportFormat imports,
         Pattern resultPattern,
         Function<byte[], @Nullable String> idParser) {}

@@ -50,6 +50,15 @@ public final class Resume {
                 plan.moveInput(topic, InputProbe.getStart(log, new TopicPartition(topic, partition)), false);
             }
         });
+        String staleHandover = TaskImports.describeStaleHandover(
+                log,
+                partition,
+                plan.getProgress(),
+                FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
+                        .orElse(Map.of()));
+        if (staleHandover != null) {
+            throw new IllegalStateException("task " + partition + " stays halted: " + staleHandover);
+        }
         plan.alignResults();
         return plan;
     }

@@ -25,10 +25,8 @@ import org.jspecify.annotations.Nullable;
 record TaskResults(TopicPartition input, SummaryReader inputs, SummaryReader.Tail results) {
     /** Returns null for another job, if the results are spread over several partitions, or if retention has removed all. */
     static @Nullable TaskResults findResults(DamagedLog log, int partition, InputProgress progress) {
-        ResultFormat format = log.getEnvironment().getResultFormat();
-        if (format == null
-                || log.getControl().getIdentities().stream()
-                        .noneMatch(identity -> identity.stores().keySet().equals(format.storeNames()))) {
+        ResultFormat format = findFormat(log);
+        if (format == null) {
             return null;
         }
         // After the loss of the control topic, only commits name the topics.
@@ -60,6 +58,16 @@ record TaskResults(TopicPartition input, SummaryReader inputs, SummaryReader.Tai
         }
         TopicPartition input = new TopicPartition(inputs.get(0), partition);
         return new TaskResults(input, new SummaryReader(log, input, record -> parseInput(format, record)), results);
+    }
+
+    /** Returns null for another job. */
+    static @Nullable ResultFormat findFormat(DamagedLog log) {
+        ResultFormat format = log.getEnvironment().getResultFormat();
+        return format != null
+                        && log.getControl().getIdentities().stream()
+                                .anyMatch(identity -> identity.stores().keySet().equals(format.storeNames()))
+                ? format
+                : null;
     }
 
     private static @Nullable RecordSummary parseResult(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {

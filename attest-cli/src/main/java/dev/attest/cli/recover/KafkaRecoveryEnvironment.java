@@ -8,8 +8,10 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
+import dev.attest.recovery.ImportFormat;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
@@ -132,6 +134,11 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
         return new ResultFormat(
                 PaymentResults.STORE_NAMES,
                 Payments.IMPORTS,
+                new ImportFormat(
+                        ImportContent::hasHandover,
+                        ImportContent::hasFinalHandover,
+                        ImportContent::visitIds,
+                        ImportContent::readMarkerOffset),
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId);
     }

@@ -6,9 +6,11 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.ImportFormat;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
@@ -171,6 +173,11 @@ final class RecoverProcess implements RecoveryEnvironment {
         return new ResultFormat(
                 PaymentResults.STORE_NAMES,
                 Payments.IMPORTS,
+                new ImportFormat(
+                        ImportContent::hasHandover,
+                        ImportContent::hasFinalHandover,
+                        ImportContent::visitIds,
+                        ImportContent::readMarkerOffset),
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId);
     }

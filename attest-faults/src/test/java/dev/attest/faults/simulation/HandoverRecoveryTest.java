@@ -9,8 +9,12 @@ import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.store.InputPosition;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The offsets of a handover or of accepted gaps must not apply to other records. */
 class HandoverRecoveryTest extends RecoveryTestBase {
@@ -70,5 +74,67 @@ class HandoverRecoveryTest extends RecoveryTestBase {
         stopWorker();
         assertThat(InputGaps.getFirstRequiredOffset(readDiskCommit().progress(), input))
                 .isZero();
+    }
+
+    /** The task's results stand for those of the old system. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumeLeavesACutoverUnfinished(boolean isHeld) {
+        if (isHeld) {
+            commitHeldInput();
+        } else {
+            commitReplayStart();
+        }
+        reseedAndResume();
+
+        assertThat(countResultsOfOneMoreInput()).isZero();
+    }
+
+    @Test
+    void lostTakeoverRepeatsNoResult() {
+        commitReplayStart();
+        appendFinalHandover(0, 0);
+        reseedAndResume();
+
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void heldTaskWithALostTakeoverIsRefused() {
+        commitHeldInput();
+        appendFinalHandover(0, 0);
+
+        assertThatThrownBy(this::reseedAndResume).hasMessageContaining("can have taken over");
+    }
+
+    @Test
+    void unreadHandoverDoesNotStartARecreatedInput() {
+        commitHeldInput();
+        appendFinalHandover(0, 100);
+        recreateTopic(input);
+        runAction(Repin::replaceIdentity);
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("unread handover");
+
+        long endOffset =
+                environment.getPartition(getImportTopic(), 0).getOffsets().end();
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), endOffset), false, SKIP));
+        runAction(RecoveryTestBase::resumeTask);
+        appendFinalHandover(0, 0);
+
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    private void commitReplayStart() {
+        commitProgress(progress -> {
+            var positions = new TreeMap<>(progress.positions());
+            positions.put(input, new InputPosition(0, -1));
+            return new HandoverState(0, 0, false).replaceAttribute(progress.withPositions(positions), input);
+        });
+    }
+
+    private void reseedAndResume() {
+        publishHalt();
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::resumeTask);
     }
 }

@@ -7,6 +7,7 @@ import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.payments.ImportBatch;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
@@ -18,6 +19,7 @@ import dev.attest.store.InputProgress;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -134,5 +136,32 @@ abstract class RecoveryTestBase extends LoadedFleetTestBase {
                 .content()
                 .commit()
                 .header();
+    }
+
+    String getImportTopic() {
+        return environment.getTopics().managed().get(0);
+    }
+
+    /** {@code markerKey} can be null. */
+    void appendImport(byte[] markerKey, ImportBatch batch) {
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        getImportTopic(), 0, batch.getTimestampMs(), markerKey, batch.toByteArray()));
+    }
+
+    void appendFinalHandover(long startOffset, long endOffset) {
+        ImportBatch batch = new ImportBatch();
+        batch.addHandover(startOffset, endOffset, true, 0);
+        appendImport(null, batch);
+    }
+
+    /** Commits the progress of a task whose input has not started. */
+    void commitHeldInput() {
+        commitProgress(progress -> {
+            var positions = new TreeMap<>(progress.positions());
+            positions.remove(input);
+            return HandoverState.HELD.replaceAttribute(progress.withPositions(positions), input);
+        });
     }
 }

@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.ProducerRecords;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.ImportMarker;
+import dev.attest.payments.PaymentResults;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Diagnosis;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.store.StoreDefinition;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -24,8 +31,10 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -188,6 +197,103 @@ class ResultAlignmentTest extends RecoveryTestBase {
         runAction(moveInput(readTopic(OUTPUT).size()));
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
+    }
+
+    @Test
+    void replayOfAPaymentWhoseIdWasAlsoImportedIsRefused() {
+        var payment = readTopic(input).stream()
+                .filter(record -> PaymentResults.parsePaymentId(record.value()) != null)
+                .reduce((first, second) -> second)
+                .orElseThrow();
+        loseCommits(50);
+        ImportBatch batch = new ImportBatch();
+        batch.addId(
+                payment.key(), PaymentResults.parsePaymentId(payment.value()).getBytes(StandardCharsets.UTF_8), 0);
+        appendImport(null, batch);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("was also imported");
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        runAndCheckResults();
+    }
+
+    @Test
+    void replayOfATimestampThatWasTooFarAheadIsRefused() {
+        var payment = readTopic(input).get(0);
+        for (long timestampMs : new long[] {scheduler.getEpochMs() + 3_660_000, payment.timestamp()}) {
+            environment
+                    .cluster()
+                    .append(new ProducerRecord<>(
+                            input, 0, timestampMs, payment.key(), payment.value(), payment.headers()));
+        }
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
+        assertThat(readTopic(OUTPUT).size()).isEqualTo(readTopic(input).size());
+        runFor(120_000);
+        loseCommits(50);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("over an hour ahead");
+    }
+
+    @Test
+    void replayWithALongerWindowIsRefused() {
+        loseCommits(50);
+        var connection = environment.cluster().connect();
+        var control = environment.getTopics().getControl();
+        var pinned = readTopic(control.topic()).stream()
+                .filter(record -> record.value() != null)
+                .map(record -> ControlCodec.decodeValue(record.value()))
+                .filter(ControlRecord.Identity.class::isInstance)
+                .map(ControlRecord.Identity.class::cast)
+                .findFirst()
+                .orElseThrow();
+        var stores = new TreeMap<>(pinned.stores());
+        stores.compute("seen-ids", (name, store) -> new StoreDefinition(name, store.kind(), 2 * store.windowSeconds()));
+        var append = new ControlWriter(connection, control)
+                .append(new ControlRecord.Identity(pinned.clusterId(), pinned.topics(), stores));
+        assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("has grown");
+    }
+
+    @Test
+    void mirrorRefusesImportOffsetsThatContradictTheProcessedMarker() {
+        appendImportOfThreeBatches();
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
+        assertThat(readDiskCommit().progress().positions().get(getImportTopic()).offset())
+                .isEqualTo(5);
+        appendImportOfThreeBatches();
+        environment.getPartition(getImportTopic(), 0).deleteBefore(2);
+        mirrorTopic(getImportTopic(), 100);
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+        LongConsumer move = offset -> runAction(log ->
+                MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), offset), false, ResultPolicy.EXACT));
+
+        for (long offset : new long[] {1, 2, 5, 8}) {
+            assertThatThrownBy(() -> move.accept(offset), "offset %d", offset)
+                    .hasMessageContaining("skip or repeat imported rows");
+        }
+        move.accept(3);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(moveInput(readTopic(OUTPUT).size()));
+        runAction(RecoveryTestBase::resumeTask);
+        runAndCheckResults();
+    }
+
+    private void appendImportOfThreeBatches() {
+        for (int index = 0; index < 5; index++) {
+            appendImport(index % 4 == 0 ? ImportMarker.createClosing(1).encodeKey() : null, new ImportBatch());
+        }
+    }
+
+    private void loseCommits(int keptPercent) {
+        loseTail(getChangelog(), keptPercent);
+        machine.setEnabled(true);
+        stopWorker();
     }
 
     private String getChangelog() {

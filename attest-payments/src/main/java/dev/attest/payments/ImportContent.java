@@ -1,0 +1,76 @@
+package dev.attest.payments;
+
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a tool inspect an {@link ImportBatch} value without applying it. It reads up to the first malformed entry. */
+public final class ImportContent {
+    private ImportContent() {}
+
+    /** Returns whether {@code value} has a step of a handover. */
+    public static boolean hasHandover(byte[] value) {
+        return scanEntries(value, (merchant, paymentId) -> {}).hasHandover;
+    }
+
+    /** Returns whether {@code value} has the last step of a handover. */
+    public static boolean hasFinalHandover(byte[] value) {
+        return scanEntries(value, (merchant, paymentId) -> {}).hasFinalHandover;
+    }
+
+    /** Passes the merchant and the payment ID of each seen ID in {@code value} to {@code action}. */
+    public static void visitIds(byte[] value, BiConsumer<byte[], byte[]> action) {
+        var unused = scanEntries(value, action);
+    }
+
+    /** Returns the offset of the last processed marker, or -1. {@code values} maps a store name and a key to the value. */
+    public static long readMarkerOffset(BiFunction<String, byte[], byte @Nullable []> values) {
+        return ImportLedger.decodeValue(values.apply(ImportLedger.STORE_NAME, ImportLedger.getStoreKey()))
+                .markerOffset();
+    }
+
+    private static Scan scanEntries(byte[] value, BiConsumer<byte[], byte[]> idAction) {
+        Scan scan = new Scan(idAction);
+        try {
+            ImportBatch.visitEntries(value, scan);
+        } catch (IllegalArgumentException expected) {
+            // The task reports the malformed batch when it reads it.
+        }
+        return scan;
+    }
+
+    private static final class Scan implements ImportBatch.Visitor {
+        private final BiConsumer<byte[], byte[]> idAction;
+        private boolean hasHandover;
+        private boolean hasFinalHandover;
+
+        Scan(BiConsumer<byte[], byte[]> idAction) {
+            this.idAction = idAction;
+        }
+
+        @Override
+        public void visitId(byte[] merchant, byte[] paymentId, long timestampMs) {
+            idAction.accept(merchant, paymentId);
+        }
+
+        @Override
+        public void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+            idAction.accept(merchant, paymentId);
+        }
+
+        @Override
+        public void visitHandover(long startOffset, long endOffset, boolean isFinal) {
+            hasHandover = true;
+            hasFinalHandover |= isFinal;
+        }
+
+        @Override
+        public void visitTotal(byte[] merchant, byte[] currency, Total total) {}
+
+        @Override
+        public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {}
+
+        @Override
+        public void visitProperty(String name, String value) {}
+    }
+}

@@ -1,0 +1,22 @@
+package dev.attest.recovery;
+
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes the records of {@link ResultFormat#auxiliaryInput}. A record with a key is a marker, which opens or closes an
+ * import.
+ *
+ * @param handoverTest whether a value advances the handover of the main input
+ * @param takeoverTest whether a value makes that handover final
+ * @param idReader passes each key and ID that a value marks as seen to the consumer
+ * @param markerOffsetReader returns the offset of the last processed marker or -1, given values by store name and key
+ */
+public record ImportFormat(
+        Predicate<byte[]> handoverTest,
+        Predicate<byte[]> takeoverTest,
+        BiConsumer<byte[], BiConsumer<byte[], byte[]>> idReader,
+        ToLongFunction<BiFunction<String, byte[], byte @Nullable []>> markerOffsetReader) {}

@@ -1,0 +1,136 @@
+package dev.attest.recovery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.attest.execution.HandoverState;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.engine.KeyValueReplay;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** One task's partition of the import topic, as seen from {@code progress}. */
+record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition, InputProgress progress) {
+    /** Returns null for a job without a {@link ResultFormat}. */
+    static @Nullable TaskImports findImports(DamagedLog log, int partition, InputProgress progress) {
+        ResultFormat format = TaskResults.findFormat(log);
+        if (format == null) {
+            return null;
+        }
+        String topic = format.auxiliaryInput().resolveName(log.getTopics().applicationId());
+        return new TaskImports(log, format.imports(), new TopicPartition(topic, partition), progress);
+    }
+
+    /** Returns the cause and the remedy if an unread handover would start a held input at an offset of its former topic. */
+    static @Nullable String describeStaleHandover(
+            DamagedLog log, int partition, InputProgress progress, Map<String, UUID> formerIds) {
+        for (var former : formerIds.entrySet()) {
+            String input = former.getKey();
+            if (!HandoverState.fromProgress(progress, input).equals(HandoverState.HELD)
+                    || former.getValue().equals(log.getTopicId(input))) {
+                continue;
+            }
+            TaskImports imports = findImports(log, partition, progress);
+            if (imports != null && imports.hasUnreadValue(imports.format.handoverTest())) {
+                return "an unread handover in " + imports.partition + " has offsets of the former topic " + input
+                        + ". Reset the application and repeat the cut-over, or move that partition to its end with"
+                        + " 'move-input --skip-results', resume the task and run 'attest cutover'";
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a lost commit can have made the unfinished handover of {@code input} final. */
+    boolean mayHaveTakenOver(String input) {
+        return isFormer()
+                || getOffset() < InputProbe.getOffsets(log, partition).start()
+                || hasUnreadValue(format.takeoverTest())
+                || (log.findLaterPublishedOffsets(partition.partition(), progress)
+                                .containsKey(input)
+                        && !hasUnreadValue(format.handoverTest()));
+    }
+
+    /** Returns the offset of one of {@code inputs} whose ID an unread record can import, or -1. */
+    long findImportedInput(List<RecordSummary> inputs) {
+        Map<Map.Entry<Integer, String>, Long> offsets = new HashMap<>();
+        for (RecordSummary input : inputs) {
+            String id = input.id();
+            if (id != null) {
+                // An ID with an escape differs from its imported form, so it matches every ID of its key.
+                offsets.put(Map.entry(input.keyHash(), id.contains("\\") ? "" : id), input.inputOffset());
+            }
+        }
+        AtomicLong match = new AtomicLong(-1);
+        Predicate<byte[]> test = value -> {
+            format.idReader().accept(value, (key, id) -> {
+                for (String candidate : List.of("", new String(id, UTF_8))) {
+                    match.set(offsets.getOrDefault(Map.entry(Arrays.hashCode(key), candidate), match.get()));
+                }
+            });
+            return match.get() >= 0;
+        };
+        return hasUnreadValue(test) ? match.get() : -1;
+    }
+
+    /**
+     * Returns false if the markers before {@code offset} of a mirror show that it is not the position. The last of them
+     * must have the distance from it that the state at {@code last} records.
+     */
+    boolean matchesMirrorOffset(long offset, CommitHeader last) {
+        RecordSummary marker =
+                createReader(record -> record.key() != null).openTail(offset).findRecord(0);
+        if (marker != null && offset > getOffset()) {
+            return false;
+        }
+        AtomicLong processedOffset = new AtomicLong(-1);
+        log.getSource()
+                .readCommits(
+                        partition.partition(),
+                        last.rebuildStart().offset(),
+                        0,
+                        ChangelogSource.UnreadableRecords.SKIP,
+                        commit -> {
+                            long written = format.markerOffsetReader()
+                                    .applyAsLong((store, key) -> KeyValueReplay.findWrittenValue(commit, store, key));
+                            processedOffset.set(written < 0 ? processedOffset.get() : written);
+                        });
+        if (processedOffset.get() < 0 || processedOffset.get() >= getOffset()) {
+            return true;
+        }
+        long expectedOffset = offset - (getOffset() - processedOffset.get());
+        return marker == null
+                ? expectedOffset < InputProbe.getOffsets(log, partition).start()
+                : marker.inputOffset() == expectedOffset;
+    }
+
+    private boolean hasUnreadValue(Predicate<byte[]> test) {
+        return !createReader(record -> record.value() != null && test.test(record.value()))
+                .readRecords(isFormer() ? 0 : getOffset(), Long.MAX_VALUE, 1)
+                .isEmpty();
+    }
+
+    private SummaryReader createReader(Predicate<ConsumerRecord<byte[], byte[]>> filter) {
+        return new SummaryReader(
+                log,
+                partition,
+                record -> filter.test(record) ? new RecordSummary(record.offset(), 0, null, 0, false) : null);
+    }
+
+    private long getOffset() {
+        return FormerPositions.getOffset(progress, partition.topic());
+    }
+
+    private boolean isFormer() {
+        InputPosition position = progress.positions().get(partition.topic());
+        return position != null && FormerPositions.isFormer(position);
+    }
+}
