@@ -38,7 +38,7 @@ spec:
             matchLabels: { app: payments }
       containers:
         - name: worker
-          image: registry.example.com/attest:0.2.0
+          image: registry.example.com/attest:0.3.0
           command:
             - /opt/attest/bin/attest
             - payments
