@@ -128,4 +128,9 @@ public final class FirstStartCheck {
                 .forEach(partition -> reconciler.append(new ControlRecord.Halt(partition, reason)));
         return reconciler.pollReady();
     }
+
+    /** Returns whether tasks can have state although the topics were empty. */
+    boolean hasFoundEarlierCommits() {
+        return haltReason != null;
+    }
 }

@@ -149,7 +149,8 @@ final class IdentityRegistration implements AutoCloseable {
             reconciler.append(new ControlRecord.Level(FeatureLevel.fromNumber(member.maxLevel())));
             return;
         }
-        if (identities.isEmpty()
+        if (firstStartCheck != null
+                && !firstStartCheck.hasFoundEarlierCommits()
                 && own.partitioner() != Partitioner.ANY
                 && !PartitionerAdmission.hasFirstSeed(control)) {
             reconciler.append(

@@ -1,5 +1,10 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.control.ControlState;
+import dev.attest.log.Cursor;
+import dev.attest.store.InputPosition;
+import dev.attest.api.Partitioner;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.simulation.history.History;
@@ -86,6 +91,21 @@ class LostTopicsTest extends LoadedFleetTestBase {
         machines.forEach(this::startWorker);
 
         assertThat(countResults()).isEqualTo(resultCount + 2);
+    }
+
+    @Test
+    void partitionerCandidatesNeedTheSeedOfEachTask() {
+        startWorker(machines.get(0));
+
+        var partition = environment.cluster().getPartition(environment.getTopics().getControl());
+        ControlState control = new ControlState();
+        control.apply(
+                new Cursor.Batch(partition.readCommitted(0), new InputPosition(partition.getOffsets().end(), -1)),
+                changed -> {});
+        assertThat(control.getAgreement().getDefinition().partitioner()).isNotEqualTo(Partitioner.ANY);
+        assertThat(control.getCandidateSet(control.getAgreement().getCandidateEpoch())
+                        .findUnseededPartition(0, control.getFeatureLevel()))
+                .isZero();
     }
 
     private void assertAllHalted(String expectedReason) {
