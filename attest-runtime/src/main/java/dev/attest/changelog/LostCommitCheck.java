@@ -66,8 +66,8 @@ public final class LostCommitCheck {
                 .orElse(null);
     }
 
-    /** Starts to search {@code output}, and returns false if the baseline has no offset in it. */
-    public boolean startSearch(OutputEnd output, long changelogEnd) {
+    /** Starts to search {@code output} if the baseline has an offset in it. */
+    public void startSearch(OutputEnd output, long changelogEnd) {
         Long startOffset = baseline.outputs().findOffset(output.topicId());
         if (startOffset != null && startOffset < output.offset()) {
             TopicPartition partition =
@@ -80,7 +80,6 @@ public final class LostCommitCheck {
                             partition,
                             new OffsetRange(startOffset, output.offset())));
         }
-        return startOffset != null;
     }
 
     /** Returns whether all searches have ended. Only a caller that has fenced the task's sessions {@code awaitsMarkers}. */

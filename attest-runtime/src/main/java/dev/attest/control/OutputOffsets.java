@@ -20,6 +20,10 @@ public record OutputOffsets(SortedMap<Integer, Long> offsetsByTopicHash) {
         return offsetsByTopicHash.get((int) topicId.getLeastSignificantBits());
     }
 
+    public boolean hasSameTopics(OutputOffsets other) {
+        return offsetsByTopicHash.keySet().equals(other.offsetsByTopicHash.keySet());
+    }
+
     public OutputOffsets withOffset(UUID topicId, long offset) {
         SortedMap<Integer, Long> offsets = new TreeMap<>(offsetsByTopicHash);
         offsets.put((int) topicId.getLeastSignificantBits(), offset);

@@ -1,5 +1,7 @@
 package dev.attest.protocol;
 
+import dev.attest.control.OutputOffsets;
+
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.LostCommitCheck;
@@ -41,7 +43,6 @@ public final class EvidenceVerification {
     private @Nullable LostCommitCheck check;
     private @Nullable String finding;
     private @Nullable Request<Long> endAfterFinding;
-    private boolean hasCompleteBaseline = true;
     private boolean hasEnded;
     private String awaited = "";
 
@@ -109,7 +110,7 @@ public final class EvidenceVerification {
             finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
             if (finding == null) {
                 hasEnded = true;
-                recordMissingBaseline(check.getBaseline(), barrier);
+                updateBaseline(check.getBaseline(), barrier);
                 return Status.ENDED;
             }
             endAfterFinding = requestEnd(changelog.partition().topic());
@@ -159,21 +160,25 @@ public final class EvidenceVerification {
                 follower.getOutputOffsets(),
                 ownership.control().getBaseline(changelog.partition().partition()));
         for (LostCommitCheck.OutputEnd end : outputEnds) {
-            hasCompleteBaseline &= started.startSearch(end, barrier.getOffset());
+            started.startSearch(end, barrier.getOffset());
         }
         return started;
     }
 
-    /** Covers the loss of all commits of this claim. A failed append only leaves that evidence missing. */
-    private void recordMissingBaseline(ControlRecord.Baseline baseline, PassedBarrier barrier) {
-        if (!hasCompleteBaseline && !hasLaterCommit(barrier)) {
+    /**
+     * Makes {@code baseline} name exactly the outputs to which only this task writes. An added offset covers the loss of
+     * all commits of this claim. From a stale one, a later search would find other tasks' results.
+     */
+    private void updateBaseline(ControlRecord.Baseline baseline, PassedBarrier barrier) {
+        OutputOffsets offsets = createWriter().getOutputOffsets();
+        if (!offsets.hasSameTopics(baseline.outputs()) && !hasLaterCommit(barrier)) {
             var unused = ownership
                     .writer()
                     .append(new ControlRecord.Baseline(
                             baseline.partition(),
                             baseline.generation(),
                             baseline.commitHash(),
-                            createWriter().getOutputOffsets()));
+                            offsets));
         }
     }
 
