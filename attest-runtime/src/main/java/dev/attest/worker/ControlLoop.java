@@ -126,7 +126,7 @@ final class ControlLoop extends Loop {
                 .limit(settings.threadCount())
                 .toList();
         drain = new StageDrain(context, this);
-        lostTail = new LostControlTail(control, context);
+        lostTail = new LostControlTail(control, context, nonces);
         queries = new QueryRouter(context, tasks, this);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
     }

@@ -133,6 +133,24 @@ class CandidateSetTest {
     }
 
     @Test
+    void workerRestoresARemovalThatTheControlTopicHasLost() {
+        deployment.deploy(defineChecked(LEARNED), 0);
+        SimulatedPartition control = deployment.cluster.getPartition(Deployment.INTERNAL_TOPICS.getControl());
+        long endOffset = control.getOffsets().end();
+        processKey(KEY, 0);
+        control.loseTail(endOffset);
+        deployment.settle();
+
+        deployment.restartWorker(0, defineChecked(LEARNED));
+        getChangelog(0).beginOutage();
+        String unambiguousKey = findKey(1, 1, 1);
+        processKey(unambiguousKey, 1);
+        processKey(KEY, 1);
+        assertThat(listPartitionsWithState(unambiguousKey)).containsExactly(1);
+        assertThat(listPartitionsWithState(KEY)).containsExactly(0);
+    }
+
+    @Test
     void heldFeatureLevelProtectsToo() {
         appendControlRecord(new ControlRecord.LevelHold());
         deployment.deploy(defineChecked(LEARNED), 0);
