@@ -10,4 +10,6 @@
 
 **Test.** `Level1AttributesTest`. The original cases now wait at level 1. Copies that expect the wait and then raise the level pass.
 
-**Cost.** Such an input stands still until the upgrade from 0.1.0 is complete. A job whose only timed inputs are repartition stages does not wait, because its stream time comes from the untimed input. At level 1, a restart still sets its store's time to that of the next record or the stream time, whichever is later.
+**Cost.** Such an input stands still until the upgrade from 0.1.0 is complete.
+
+**Wrong guesses.** Jobs without a timed source were exempt at first, but a restart moved their store's time back to that of the next record, and a duplicate passed. The wait also failed the readiness check, so a rolling upgrade that waits for readiness could not reach level 2 (`WorkerMonitoringTest`).

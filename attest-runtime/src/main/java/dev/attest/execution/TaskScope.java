@@ -67,10 +67,7 @@ final class TaskScope implements TaskContext {
         auxiliaryId = new RecordId("call:factory-or-reject-or-priority", context.partition(), 0);
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress(), transaction);
-        if (application.inputs().stream()
-                .anyMatch(input -> input.mode() != InputMode.UNTIMED && !StageTime.isStage(application, input))) {
             time.setOwnTimeCheck(() -> requireAttributes("an UNTIMED input's write to a store that expires"));
-        }
         outputPartitionCounts = new OutputPartitionCounts(context);
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null

@@ -40,6 +40,8 @@ public final class WorkerHealth {
             if (stall != null
                     && stall.cause() != Stall.Cause.BACKLOG
                     && stall.cause() != Stall.Cause.HANDOVER
+                    // A rolling upgrade that waits for readiness would never reach the level.
+                    && stall.cause() != Stall.Cause.UPGRADE_PENDING
                     && (stall.durationMs() > progressTimeoutMs || isUnready(copy))) {
                 return Optional.of("task " + copy.partition() + " is " + copy.phase() + " and has not advanced for "
                         + stall.durationMs() + " ms: " + stall.cause() + ": " + stall.detail());

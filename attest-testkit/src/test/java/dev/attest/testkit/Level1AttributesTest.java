@@ -38,6 +38,30 @@ class Level1AttributesTest {
     }
 
     @Test
+    void restartKeepsTheTimeOfAStoreWithoutATimedInput() {
+        var seen = WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofHours(1));
+        Application application = Application.builder()
+                .addStore(seen)
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .addInput(
+                        INPUT,
+                        InputMode.UNTIMED,
+                        Processors.deduplicate(seen, record -> record.getValue(), Processors.forward(OUTPUT)))
+                .build();
+        var unusedHold = deployment.operator.append(new ControlRecord.LevelHold());
+        deployment.settle();
+        deployment.sendToAll("input", "a", Duration.ofHours(2).toMillis());
+        deployment.deploy(application, 0);
+        deployment.deploy(application, 0);
+        deployment.sendToAll("input", "b", 1);
+        deployment.sendToAll("input", "b", Duration.ofHours(2).toMillis());
+        var unusedRelease = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
+        deployment.settle();
+
+        assertThat(deployment.readValues("output", 0)).containsExactly("a", "b");
+    }
+
+    @Test
     void restartKeepsTheEndOfAReplay() {
         Application application = Application.builder()
                 .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
