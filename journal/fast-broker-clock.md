@@ -16,6 +16,6 @@
 
 **Cost.** A worker that is over an hour slow, as after a suspension, stops a task at the first gap of over an hour in its input.
 
-**Limit.** Nothing can notice that the producer, the brokers and the worker are wrong together. Timestamps that rise in steps below an hour, and a task's first valid timestamp, look like a slow worker's ordinary input, and do not wait.
+**Limit.** Nothing can notice that the producer, the brokers and the worker are wrong together. Timestamps that rise in steps below an hour, and a task's first valid timestamp, look like a slow worker's ordinary input, and do not wait. `MissingEvidenceTest` shows all three.
 
 **Tests.** `ClusterChangeTest.futureTimestampWaitsUntilAFastMajorityOfBrokersIsCorrected` and `idleTimeDoesNotFollowFastBrokers`.

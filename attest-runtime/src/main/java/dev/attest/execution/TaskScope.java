@@ -2,7 +2,6 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.Handover;
-import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Output;
@@ -67,7 +66,7 @@ final class TaskScope implements TaskContext {
         auxiliaryId = new RecordId("call:factory-or-reject-or-priority", context.partition(), 0);
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress(), transaction);
-            time.setOwnTimeCheck(() -> requireAttributes("an UNTIMED input's write to a store that expires"));
+        time.setOwnTimeCheck(() -> requireAttributes("an UNTIMED input's write to a store that expires"));
         outputPartitionCounts = new OutputPartitionCounts(context);
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null

@@ -1,12 +1,11 @@
 package dev.attest.protocol;
 
-import dev.attest.control.OutputOffsets;
-
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.LostCommitCheck;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.LogMonitor;
+import dev.attest.control.OutputOffsets;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.PublishedOffset;
 import dev.attest.program.Program;
@@ -175,10 +174,7 @@ public final class EvidenceVerification {
             var unused = ownership
                     .writer()
                     .append(new ControlRecord.Baseline(
-                            baseline.partition(),
-                            baseline.generation(),
-                            baseline.commitHash(),
-                            offsets));
+                            baseline.partition(), baseline.generation(), baseline.commitHash(), offsets));
         }
     }
 

@@ -2,10 +2,8 @@ package dev.attest.worker;
 
 import dev.attest.api.Partitioner;
 import dev.attest.control.Agreement;
-import dev.attest.control.ControlRecord.CandidateUpdate;
-import java.util.function.Supplier;
-
 import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord.CandidateUpdate;
 import dev.attest.log.LogDescription;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +48,8 @@ final class LostControlTail {
         }
         if (preparation == null && control.isLogDamaged()) {
             // A deleted topic needs an operator: with the changelog gone too, a restart would begin a new application.
-            preparation = new Request<>(
-                    "fence the sessions of lost claims",
-                    scheduling,
-                    () -> prepareRestart(nonces.get()));
+            preparation =
+                    new Request<>("fence the sessions of lost claims", scheduling, () -> prepareRestart(nonces.get()));
         }
         if (preparation != null && preparation.poll() && preparation.getResult()) {
             restartRequest.complete(null);
@@ -62,9 +59,10 @@ final class LostControlTail {
     /** Gives whether the worker may restart. */
     private CompletableFuture<Boolean> prepareRestart(UUID nonce) {
         return fenceKnownSessions()
-                            .thenCompose(fenced -> context.log().describeTopics(List.of(topic)))
-                            .thenCompose(description -> Objects.equals(topicId, findTopicId(description))
- ? restoreCandidates(nonce).thenApply(restored -> true) : CompletableFuture.completedFuture(false));
+                .thenCompose(fenced -> context.log().describeTopics(List.of(topic)))
+                .thenCompose(description -> Objects.equals(topicId, findTopicId(description))
+                        ? restoreCandidates(nonce).thenApply(restored -> true)
+                        : CompletableFuture.completedFuture(false));
     }
 
     private CompletableFuture<?> restoreCandidates(UUID nonce) {
@@ -76,8 +74,15 @@ final class LostControlTail {
         List<Partitioner> hashes = control.getCandidateSet(epoch).getHashes();
         return hashes.isEmpty() || hashes.equals(Partitioner.HASHES)
                 ? CompletableFuture.completedFuture(null)
-                : context.ownership().writer().append(new CandidateUpdate(nonce, epoch,
-                        CandidateUpdate.Kind.RESTRICTION, CandidateUpdate.ALL_PARTITIONS, control.getFeatureLevel(), hashes));
+                : context.ownership()
+                        .writer()
+                        .append(new CandidateUpdate(
+                                nonce,
+                                epoch,
+                                CandidateUpdate.Kind.RESTRICTION,
+                                CandidateUpdate.ALL_PARTITIONS,
+                                control.getFeatureLevel(),
+                                hashes));
     }
 
     private CompletableFuture<Void> fenceKnownSessions() {

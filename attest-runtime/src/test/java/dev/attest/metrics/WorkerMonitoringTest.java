@@ -56,7 +56,8 @@ class WorkerMonitoringTest {
     @Test
     void isReadyWhileATaskWaitsForTheUpgradeOfOtherWorkers() {
         WorkerStatus running = createStatus(0, 0, PhaseName.RUNNING);
-        CopyReport waiting = running.report().copies().get(0).withStall(new Stall(Stall.Cause.UPGRADE_PENDING, "", 60_000));
+        CopyReport waiting =
+                running.report().copies().get(0).withStall(new Stall(Stall.Cause.UPGRADE_PENDING, "", 60_000));
 
         assertThat(health.findReadinessProblem(createStatus(0, 0, waiting))).isEmpty();
     }

@@ -29,7 +29,9 @@ class OutputPartitioningTest {
         deployment.settle();
 
         deployment.getWorker(0).throwNextHalt();
-        assertThat(deployment.readValues(OUTPUT.name(), 1)).hasSizeGreaterThan(2).endsWith("last");
+        assertThat(deployment.readValues(OUTPUT.name(), 1))
+                .hasSizeGreaterThan(2)
+                .endsWith("last");
     }
 
     private void deployForwarding(Partitioning partitioning) {

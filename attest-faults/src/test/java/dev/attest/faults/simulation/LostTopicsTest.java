@@ -1,20 +1,19 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.control.ControlState;
-import dev.attest.log.Cursor;
-import dev.attest.store.InputPosition;
-import dev.attest.api.Partitioner;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.api.Partitioner;
+import dev.attest.control.ControlState;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.Cursor;
 import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.store.InputPosition;
 import dev.attest.task.PhaseName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -97,10 +96,13 @@ class LostTopicsTest extends LoadedFleetTestBase {
     void partitionerCandidatesNeedTheSeedOfEachTask() {
         startWorker(machines.get(0));
 
-        var partition = environment.cluster().getPartition(environment.getTopics().getControl());
+        var partition =
+                environment.cluster().getPartition(environment.getTopics().getControl());
         ControlState control = new ControlState();
         control.apply(
-                new Cursor.Batch(partition.readCommitted(0), new InputPosition(partition.getOffsets().end(), -1)),
+                new Cursor.Batch(
+                        partition.readCommitted(0),
+                        new InputPosition(partition.getOffsets().end(), -1)),
                 changed -> {});
         assertThat(control.getAgreement().getDefinition().partitioner()).isNotEqualTo(Partitioner.ANY);
         assertThat(control.getCandidateSet(control.getAgreement().getCandidateEpoch())

@@ -88,6 +88,18 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
+    @Test
+    @KnownBug("input offsets of the results of task 0")
+    void tearOfAnOlderReleaseLosesNoResult() {
+        startWorkers(1, 0, taskCount, 10_000);
+        environment.cluster().setOmittingOutputIndexes(true);
+        stopWorkerAtConflict(false, partition -> !isChangelog(partition));
+        environment.cluster().setOmittingOutputIndexes(false);
+        restartWorker();
+
+        assertOneResultPerInput();
+    }
+
     /** The task cannot tell this transaction from one that has aborted everywhere. */
     @Test
     @KnownBug("results before and after the deletion")

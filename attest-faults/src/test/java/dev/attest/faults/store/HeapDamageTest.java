@@ -3,12 +3,14 @@ package dev.attest.faults.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.WriteBuffer;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,7 +18,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,6 +62,42 @@ class HeapDamageTest {
         for (int distance = 1; distance <= 16; distance++) {
             new HeapDamageTest().runScenario(scenario, "key-003", -distance);
             new HeapDamageTest().runScenario(scenario, "set-member", -distance);
+        }
+    }
+
+    @Test
+    @KnownBug("committed member is found")
+    void damagedMemtableIndexHidesNoMember() throws Exception {
+        byte[] key = ModelState.encode("set-key");
+        byte[] member = ModelState.encode("set-member");
+        try (StoreProcess owner = startProcess(1)) {
+            WriteBuffer buffer = owner.store.openWriteBuffer(ModelState.DEFINITIONS);
+            buffer.getWindowedSet(ModelState.SET_NAME).add(key, member, 0);
+            commit(owner, buffer);
+            BooleanSupplier isFound = () -> owner.store
+                    .readCommitted()
+                    .getWindowedSet(ModelState.SET_NAME)
+                    .contains(key, member, 0);
+            assertThat(isFound.getAsBoolean()).isTrue();
+
+            Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+            collectReachableObjects(owner.store, objects);
+            for (Object object : objects) {
+                if (object.getClass().getName().equals("dev.attest.store.set.Memtable")) {
+                    long[] tags = (long[]) ReflectionSupport.tryToReadFieldValue(
+                                    object.getClass().getDeclaredField("tags"), object)
+                            .get();
+                    Arrays.setAll(tags, index -> tags[index] ^ Long.lowestOneBit(tags[index]));
+                }
+            }
+
+            assertThat(isFound.getAsBoolean()).as("committed member is found").isTrue();
+        }
+    }
+
+    private static void collectReachableObjects(Object object, Set<Object> objects) {
+        if (object != null && objects.add(object)) {
+            listReferences(object).forEach(reference -> collectReachableObjects(reference, objects));
         }
     }
 

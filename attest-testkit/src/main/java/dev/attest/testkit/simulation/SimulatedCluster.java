@@ -67,6 +67,7 @@ public final class SimulatedCluster {
     private long transactionTimeoutMs = 10_000;
     private long maxMarkerDelayMs = 5;
     private long tombstoneRetentionMs = Long.MAX_VALUE;
+    private boolean isOmittingOutputIndexes;
 
     public SimulatedCluster(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -291,5 +292,14 @@ public final class SimulatedCluster {
             throw new LogException("topic " + name + " does not exist", null);
         }
         return topic;
+    }
+
+    /** Makes transactions lack their output indexes, like those of releases before 0.3.0. */
+    public void setOmittingOutputIndexes(boolean isOmitting) {
+        isOmittingOutputIndexes = isOmitting;
+    }
+
+    boolean isOmittingOutputIndexes() {
+        return isOmittingOutputIndexes;
     }
 }

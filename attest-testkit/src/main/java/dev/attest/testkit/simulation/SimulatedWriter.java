@@ -125,7 +125,7 @@ final class SimulatedWriter implements TransactionWriter {
             outputCount = records.size();
             changelogCount = changelog.size();
             records.addAll(changelog);
-            records.addAll(indexer.createIndexes(tasks, coordinatorEpoch));
+            records.addAll(indexer.createIndexes(listIndexedTasks(), coordinatorEpoch));
         }
 
         /** Sends the records that were added since the last call. */
@@ -195,8 +195,12 @@ final class SimulatedWriter implements TransactionWriter {
             return true;
         }
 
+        private List<TaskOutputs> listIndexedTasks() {
+            return cluster.isOmittingOutputIndexes() ? List.of() : tasks;
+        }
+
         private void sendCommitRequest() {
-            if (records.addAll(indexer.createCorrections(tasks, coordinatorEpoch, firstOffsets))) {
+            if (records.addAll(indexer.createCorrections(listIndexedTasks(), coordinatorEpoch, firstOffsets))) {
                 start();
                 return;
             }

@@ -1,0 +1,176 @@
+package dev.attest.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Processors;
+import dev.attest.api.Topic;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.faults.KnownBug;
+import dev.attest.log.Topics;
+import dev.attest.runtime.Clock;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Faults that a worker cannot distinguish from normal operation. This package gives access to {@link DriverWorker}. */
+class MissingEvidenceTest {
+    private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> ADDED = Topic.of("added", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> OUTPUT = Topic.of("output", Serdes.String(), Serdes.String());
+    private static final Topics TOPICS = new Topics(
+            TestDriver.APPLICATION_ID, List.of(), List.of(INPUT.name(), ADDED.name(), OUTPUT.name()), List.of());
+    private static final int TASK_COUNT = 2;
+    private static final long MINUTE_MS = 60_000;
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
+    private final SimulatedDisk disk = new SimulatedDisk(1);
+    private DriverWorker worker;
+    private long workerClockOffsetMs;
+
+    @BeforeEach
+    void createTopics() {
+        cluster.createTopics(TOPICS, TASK_COUNT, 1 << 20);
+    }
+
+    /** The cases are an equally fast worker, steps below an hour, and a first timestamp. */
+    @ParameterizedTest
+    @CsvSource({"240, 240, true", "0, 40, true", "0, 240, false"})
+    @KnownBug("stream time")
+    void fastBrokersAdmitNoFutureTimestamp(long workerLeadMinutes, long stepMinutes, boolean hasEarlierRecord) {
+        long leadMinutes = 240;
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + leadMinutes * MINUTE_MS);
+        workerClockOffsetMs = workerLeadMinutes * MINUTE_MS;
+        if (hasEarlierRecord) {
+            appendRecord(INPUT, 0, "key", 0);
+        }
+        for (long minutes = stepMinutes; minutes <= leadMinutes; minutes += stepMinutes) {
+            appendRecord(INPUT, 0, "key", minutes * MINUTE_MS);
+        }
+        restartWorker(createBuilder()
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT).emit("key", Long.toString(task.getStreamTimeMs()))));
+
+        assertThat(readResults().stream().mapToLong(Long::parseLong).max().orElse(0))
+                .as("stream time")
+                .isLessThanOrEqualTo(scheduler.getEpochMs() + 60 * MINUTE_MS);
+    }
+
+    @Test
+    @KnownBug("results of both topics")
+    void rolledBackInputThatIsRecreatedAtLevel1IsReadFromItsStart() {
+        var hold = new ControlWriter(cluster.connect(), TOPICS.getControl()).append(new ControlRecord.LevelHold());
+        assertThat(scheduler.runUntil(hold::isDone, 10_000)).isTrue();
+        restartWorker(defineForwarding());
+        appendRecord(ADDED, 0, "a", 0);
+        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
+        assertThat(readResults()).containsExactly("a");
+        restartWorker(defineForwarding());
+
+        cluster.createTopic(ADDED.name(), TASK_COUNT, 1 << 20);
+        appendRecord(ADDED, 0, "b", 0);
+        appendRecord(ADDED, 0, "c", 0);
+        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
+
+        worker.throwNextHalt();
+        assertThat(readResults()).as("results of both topics").containsExactly("a", "b", "c");
+    }
+
+    @Test
+    @KnownBug("results of a key with state")
+    void keyGetsStateInOneTaskAfterTheControlTopicLosesItsTailWhileNoWorkerRuns() {
+        String key = IntStream.range(0, 100)
+                .mapToObj(Integer::toString)
+                .filter(candidate -> Partitioner.MURMUR2.selectPartition(candidate.getBytes(UTF_8), TASK_COUNT)
+                        != Partitioner.CRC32.selectPartition(candidate.getBytes(UTF_8), TASK_COUNT))
+                .findFirst()
+                .orElseThrow();
+        restartWorker(definePartitionCheck());
+        SimulatedPartition control = cluster.getPartition(TOPICS.getControl());
+        long endOffset = control.getOffsets().end();
+        appendRecord(INPUT, 0, key, 0);
+        scheduler.runFor(5_000);
+        worker.kill();
+        control.loseTail(endOffset);
+
+        cluster.getPartition(new TopicPartition(TOPICS.getChangelog(), 0)).beginOutage();
+        appendRecord(INPUT, 1, key, 0);
+        restartWorker(definePartitionCheck());
+
+        assertThat(readResults()).isNotEmpty().as("results of a key with state").hasSize(1);
+    }
+
+    private static ApplicationBuilder createBuilder() {
+        return Application.builder().addOutput(OUTPUT, Partitioning.SAME_AS_INPUT);
+    }
+
+    private static ApplicationBuilder defineForwarding() {
+        return createBuilder().addInput(INPUT, Processors.forward(OUTPUT));
+    }
+
+    private static ApplicationBuilder definePartitionCheck() {
+        var store = KeyValueSpec.of("store", Serdes.String(), Serdes.String());
+        return createBuilder()
+                .addStore(store)
+                .checkPartitioning(Partitioner.LEARNED, store, key -> key.getBytes(UTF_8))
+                .addInput(INPUT, task -> record -> {
+                    task.getPartitionCheck().addKey(record.requireKey().getBytes(UTF_8));
+                    task.getKeyValueStore(store).put(record.requireKey(), "state");
+                    task.getOutput(OUTPUT).emit(record.getKey(), record.getValue());
+                });
+    }
+
+    private void restartWorker(ApplicationBuilder builder) {
+        if (worker != null) {
+            worker.kill();
+        }
+        Clock clock = new Clock() {
+            @Override
+            public long getEpochMs() {
+                return scheduler.getEpochMs() + workerClockOffsetMs;
+            }
+
+            @Override
+            public long getMonotonicMs() {
+                return scheduler.getMonotonicMs();
+            }
+        };
+        worker = new DriverWorker(
+                new ApplicationProgram(builder.build(), TestDriver.APPLICATION_ID), scheduler, clock, cluster, disk);
+        scheduler.runFor(15_000);
+    }
+
+    /** Appends a record with {@code text} as its key and value, whose timestamp is {@code leadMs} in the future. */
+    private void appendRecord(Topic<String, String> topic, int partition, String text, long leadMs) {
+        byte[] bytes = text.getBytes(UTF_8);
+        cluster.append(new ProducerRecord<>(topic.name(), partition, scheduler.getEpochMs() + leadMs, bytes, bytes));
+    }
+
+    private List<String> readResults() {
+        return Stream.of(0, 1)
+                .flatMap(partition ->
+                        cluster.getPartition(new TopicPartition(OUTPUT.name(), partition)).readCommitted(0).stream())
+                .map(record -> new String(record.value(), UTF_8))
+                .toList();
+    }
+}
