@@ -32,8 +32,10 @@ record OperatorFaults(Environment environment, Fleet fleet, FaultSchedule schedu
         }
     }
 
-    /** Mounts a disk that holds one task of another cluster. The repair is to replace the disk. */
-    /** Does nothing before the application's first barrier: at a first start, such a disk rightly halts every task. */
+    /**
+     * Mounts a disk that holds one task of another cluster. The repair is to replace the disk. Does nothing before the
+     * application's first barrier: at a first start, such a disk halts every task.
+     */
     void mountForeignDisk(Machine machine) {
         if (environment
                         .getPartition(environment.getTopics().getChangelog(), 0)
@@ -42,6 +44,15 @@ record OperatorFaults(Environment environment, Fleet fleet, FaultSchedule schedu
                 == 0) {
             return;
         }
+        machine.replaceDisk(createForeignDisk(environment));
+        schedule.undoLater(() -> {
+            if (!machine.getDisk().foreignPartitions().isEmpty()) {
+                machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed()));
+            }
+        });
+    }
+
+    static StateDisk createForeignDisk(Environment environment) {
         StateDisk disk = StateDisk.createEmpty(environment.drawSeed());
         int partition = environment.drawPartition();
         UUID id = new UUID(environment.drawSeed(), 0);
@@ -58,11 +69,6 @@ record OperatorFaults(Environment environment, Fleet fleet, FaultSchedule schedu
             store.runMaintenance(0);
         }
         disk.foreignPartitions().add(partition);
-        machine.replaceDisk(disk);
-        schedule.undoLater(() -> {
-            if (!machine.getDisk().foreignPartitions().isEmpty()) {
-                machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed()));
-            }
-        });
+        return disk;
     }
 }

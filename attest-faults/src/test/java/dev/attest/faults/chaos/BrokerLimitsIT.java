@@ -89,6 +89,7 @@ class BrokerLimitsIT {
                         .startsWith("REBUILD");
             }
             job.resendAndCheck();
+            job.requireNoWipe();
         }
     }
 

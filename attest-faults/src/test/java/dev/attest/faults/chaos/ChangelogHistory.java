@@ -55,7 +55,9 @@ record ChangelogHistory(int partition, List<Entry> entries) {
     /** A repair repeats a commit record with its former claim, directly after the barrier of its own claim. */
     private static void adoptRepeatedCommit(List<Entry> entries, OutputIndex index) {
         Entry last = entries.get(entries.size() - 1);
-        if (!index.repairedTransactions().isEmpty() && last.commit() != null) {
+        if (!index.repairedTransactions().isEmpty()
+                && last.commit() != null
+                && entries.get(entries.size() - 2).commit() == null) {
             long claimOffset =
                     entries.stream().mapToLong(Entry::claimOffset).max().orElseThrow();
             entries.set(entries.size() - 1, new Entry(last.offset(), claimOffset, last.commit()));

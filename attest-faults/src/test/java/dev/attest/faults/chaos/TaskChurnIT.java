@@ -43,11 +43,13 @@ import org.junit.jupiter.api.io.TempDir;
 class TaskChurnIT {
     private static final Duration WINDOW = Duration.ofDays(7);
     private static final int MEMORY_BUDGET_BYTES = 16 << 20;
+    private static final int MERGE_FAN_IN =
+            StoreOptions.forMemoryBudget(MEMORY_BUDGET_BYTES).mergeFanIn();
 
     /** A windowed set merges any {@code mergeFanIn} runs that each have fewer entries than this. */
     private static final int SMALL_RUN_ENTRY_COUNT = 4096;
 
-    private record Resources(long memoryBytes, int threadCount, long nonTaskDescriptorCount) {}
+    private record Resources(long memoryBytes, int threadCount, long descriptorCount, long nonTaskDescriptorCount) {}
 
     @TempDir
     static Path directory;
@@ -99,6 +101,9 @@ class TaskChurnIT {
             assertThat(after.memoryBytes()).isLessThan(before.memoryBytes() + (16 << 20));
             assertThat(after.threadCount()).isLessThan(before.threadCount() + 8);
             assertThat(after.nonTaskDescriptorCount()).isLessThan(before.nonTaskDescriptorCount() + 16);
+            // Under load, each of a task's two stores can have the inputs and the output of a merge open.
+            assertThat(after.descriptorCount())
+                    .isLessThan(before.descriptorCount() + 2L * (MERGE_FAN_IN + 1) * partitionCount);
             job.stopLoad();
             job.checkResults();
             // The inputs of a small merge stay open until the next checkpoint, up to checkpointIntervalMs later.
@@ -153,6 +158,7 @@ class TaskChurnIT {
         return new Resources(
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() + bufferBytes,
                 ManagementFactory.getThreadMXBean().getThreadCount(),
+                listOpenFiles().count(),
                 listOpenFiles()
                         .filter(file -> IntStream.range(0, job.getPartitionCount())
                                 .noneMatch(partition -> file.startsWith(job.getTaskDirectory(0, partition))))
@@ -182,10 +188,9 @@ class TaskChurnIT {
 
     /** Returns the run count above which a merge of {@code store} is due, whatever the sizes of its runs. */
     private static long computeMaxRunCount(StoreContent store) {
-        int fanIn = StoreOptions.forMemoryBudget(MEMORY_BUDGET_BYTES).mergeFanIn();
         return switch (store.definition().kind()) {
-            case WINDOWED_SET -> fanIn - 1 + store.entryCount() / SMALL_RUN_ENTRY_COUNT;
-            case KEY_VALUE -> 4L * fanIn;
+            case WINDOWED_SET -> MERGE_FAN_IN - 1 + store.entryCount() / SMALL_RUN_ENTRY_COUNT;
+            case KEY_VALUE -> 4L * MERGE_FAN_IN;
         };
     }
 

@@ -68,6 +68,18 @@ class LostTopicsTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void diskOfAnotherClusterHaltsEveryTaskAndIsKept() {
+        environment.cluster().getGroupOffsets().clear();
+        Machine machine = fleet.machines().get(2);
+        machine.replaceDisk(OperatorFaults.createForeignDisk(environment));
+
+        startWorker(machine);
+
+        assertAllHalted("state directory has a copy of task");
+        assertThat(wipes).isEmpty();
+    }
+
+    @Test
     void diskThatLacksATaskHaltsBothUntilEachIsReseeded() {
         environment.cluster().getGroupOffsets().clear();
         Machine partial = machines.stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
+import dev.attest.faults.simulation.history.Event;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedPeerNetwork;
@@ -18,11 +19,27 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Workers that all reach Kafka, while their peer connections fail again and again. */
 class PeerFirewallTest extends LoadedFleetTestBase {
     private long initialOffset;
+    private int interruptionCount;
+
+    /** A worker that claims its own task again after a fence can append what looks like a renewal. */
+    @Override
+    void addObservers() {
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.Transitioned transition && transition.from() == PhaseName.RUNNING) {
+                interruptionCount++;
+            }
+        });
+    }
 
     @BeforeEach
     void startFleet() {
         startWorkers(4, 1);
+        resetCounts();
+    }
+
+    private void resetCounts() {
         initialOffset = getControlPartition().getOffsets().end();
+        interruptionCount = 0;
     }
 
     @ParameterizedTest
@@ -30,6 +47,7 @@ class PeerFirewallTest extends LoadedFleetTestBase {
     void firewallMovesNothing(SimulatedPeerNetwork.Fault fault) {
         toggleFault(fault, 5);
 
+        assertThat(interruptionCount).isZero();
         assertThat(countNewClaims()).isZero();
     }
 
@@ -37,10 +55,12 @@ class PeerFirewallTest extends LoadedFleetTestBase {
     void proxyThatClosesConnectionsMisleadsOnlyOnce() {
         toggleFault(SimulatedPeerNetwork.Fault.CLOSE, 1);
         runFor(120_000);
-        initialOffset = getControlPartition().getOffsets().end();
+        assertThat(interruptionCount).isPositive();
+        resetCounts();
 
         toggleFault(SimulatedPeerNetwork.Fault.CLOSE, 5);
 
+        assertThat(interruptionCount).isZero();
         assertThat(countNewClaims()).isZero();
     }
 

@@ -91,6 +91,13 @@ class TransferTest extends LoadedFleetTestBase {
 
         assertCopiesAreComplete(taskCount);
         assertThat(lowestReplayedSequence).isGreaterThan(1);
+        for (int partition = 0; partition < taskCount; partition++) {
+            assertThat(environment
+                            .getPartition(environment.getTopics().getChangelog(), partition)
+                            .readCommitted(0))
+                    .filteredOn(record -> Arrays.equals(record.key(), "anchor".getBytes(StandardCharsets.UTF_8)))
+                    .hasSize(1);
+        }
     }
 
     @Test

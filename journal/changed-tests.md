@@ -1,0 +1,30 @@
+# Review of changed tests
+
+A fault test may be replaced only by one as strict. An independent model reviewer, which wrote none of the changes, read ten commits of 0.2.0 and every change to an existing test, invariant, workload, mutation or checker from 39d07dc to 0cdeb1f1. The system passes every restored check.
+
+## Weakened, and restored
+
+| Change | What was lost | Now |
+| --- | --- | --- |
+| 39d07dc `TaskChurnIT` | Any bound on a task's open files under load | Growth below 10 per task, from the merge fan-in. The old 5 was wrong: 5.2 is measured |
+| d6f7cef `BrokerLimitsIT` | Verdicts after the first | No halt and no wipe in any log |
+| b28ead5 `PeerFirewallTest` | A fenced worker's new claim could pass as a renewal | No task leaves `RUNNING` |
+| ce86685 `ReconnectTest` | The test of 30 rounds | Restored |
+| 4e1cbe8 `TransferTest` | One anchor per task | Restored |
+| bed4a67 `FOREIGN_DISK` | Another cluster's disk at a first start | `LostTopicsTest` requires the halts, and no wipe |
+| 7fea0522 `ChangelogHistory` | A repair's commit passed at any position | It must directly follow a barrier. Its record names the former claim, so this checker cannot identify its writer |
+
+Later commits had already restored the fuzzing of format 1 (9987e45) and `PeerVerdictTest`'s bound on all reports (1d6d349).
+
+## Weaker, and left so
+
+- 0451a5a3: about one in eight runs of the repartitioning job remains eligible for `TORN_TRANSACTION`. The others can delete the evidence, which is a known issue with a `@KnownBug` test in `TornTransactionTest`. Remove the exclusion with that bug.
+- 1d6d349: a worker's 500 ms pause in its first 8 s is no longer always tolerated. The doubled timeout was removed [on purpose](suspicions.md), and the test follows the documented timeouts.
+
+## As strict
+
+- **Set-up races:** f3d2ee0, fe57cf3, `LateRequestIT`, `LogContract`, `HaltTest`, `RecoveryActionsTest`.
+- **Wrong expectations:** a947f49, `NoStallIsSilent`, `OutputsAreOrdered`, and `ChaosIT`, which permits a call's timeout only after a hang of that length.
+- **Changed behavior, asserted as exactly:** the rest of 9987e45 and 4e1cbe8, `RunbookEndsTheHalt`, `OrdersModel`, `PaymentsWorkload`, `DeploymentTest`, `ClusterChangeTest`, `LeaderlessOutputIT`, `InputRecoveryIT`, `UnsafeClusterIT`, and the tests of expiry and feature levels.
+- **Stricter:** `WrongRunsTest`, `SafetyRulesTest`, `TransferTest`'s deferral, the partitioning tests and checker.
+- **Mutations:** each refreshed patch removes the same rule. Only `query-revocation` was run; the rewritten `QueryIT` detects it.
