@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +31,20 @@ public final class Truncator {
     private final TopicPartition partition;
     private final ToLongFunction<CommitHeader> firstNeededOffset;
     private final long delayMs;
+    private final String attributeName;
     private final Deque<Sample> samples = new ArrayDeque<>();
     private long nextSampleMs = Long.MIN_VALUE;
     private long sampledOffset;
     private long dueOffset;
+    private long requestedOffset;
+    private @Nullable CommitPoint observedCommit;
     private long checkTicket = -1;
 
     private Truncator(TopicPartition partition, ToLongFunction<CommitHeader> firstNeededOffset, long delayMs) {
         this.partition = partition;
         this.firstNeededOffset = firstNeededOffset;
         this.delayMs = delayMs;
+        attributeName = "truncation:" + partition.topic();
     }
 
     /** Returns one task's truncators: the changelog's, to the rebuild start, and each managed input's, to its position. */
@@ -66,7 +71,11 @@ public final class Truncator {
     /** Notes the first offset that a checkpoint needs, so that truncation never passes this copy's own manifest. */
     public void observeCheckpoint(@Nullable CommitPoint durableCommit, long nowMs) {
         while (!samples.isEmpty() && nowMs - samples.getFirst().timeMs() >= delayMs) {
-            dueOffset = samples.removeFirst().offset();
+            dueOffset = Math.max(dueOffset, samples.removeFirst().offset());
+        }
+        if (durableCommit != null && !durableCommit.equals(observedCommit)) {
+            observedCommit = durableCommit;
+            adoptSchedule(durableCommit.header());
         }
         if (durableCommit != null
                 && nowMs >= nextSampleMs
@@ -77,9 +86,32 @@ public final class Truncator {
         }
     }
 
+    /** The schedule only shortens the delay: whatever topic it was written for, it never passes what {@code commit} needs. */
+    private void adoptSchedule(CommitHeader commit) {
+        TruncationSchedule schedule = TruncationSchedule.parseAttribute(commit, attributeName);
+        if (schedule != null
+                && schedule.dueOffset() > requestedOffset
+                && schedule.sampledOffset() <= firstNeededOffset.applyAsLong(commit)) {
+            dueOffset = Math.max(dueOffset, schedule.dueOffset());
+        }
+    }
+
+    /** Updates the {@link TruncationSchedule} in the {@code attributes} of the child of {@code lastCommit}. */
+    public void saveSchedule(CommitHeader lastCommit, long brokerTimeMs, Map<String, String> attributes) {
+        long offset = Math.max(0, firstNeededOffset.applyAsLong(lastCommit));
+        TruncationSchedule schedule = TruncationSchedule.parseAttribute(lastCommit, attributeName);
+        if (schedule != null) {
+            attributes.put(
+                    attributeName,
+                    schedule.advanceTo(offset, brokerTimeMs, delayMs).formatAttribute());
+        } else if (offset > 0) {
+            attributes.put(attributeName, new TruncationSchedule(0, offset, brokerTimeMs).formatAttribute());
+        }
+    }
+
     /** Deletes what is due, after a new comparison of the topic IDs. Only a running task calls it. */
     public void truncate(CommitHeader lastCommit, Log log, LogMonitor monitor) {
-        if (dueOffset > 0 && sampledOffset > firstNeededOffset.applyAsLong(lastCommit)) {
+        if (dueOffset > 0 && Math.max(dueOffset, sampledOffset) > firstNeededOffset.applyAsLong(lastCommit)) {
             // An operator has moved the position back, so the samples can cover unread records.
             samples.clear();
             sampledOffset = 0;
@@ -101,6 +133,7 @@ public final class Truncator {
                             failure.getMessage());
                 }
             });
+            requestedOffset = dueOffset;
             dueOffset = 0;
             checkTicket = -1;
         }

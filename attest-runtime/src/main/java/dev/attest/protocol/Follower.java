@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the changelog to a copy: from its last commit if it has one that the log still holds, else as a rebuild. */
 public final class Follower implements AutoCloseable {
     private static final long RETRY_DELAY_MS = 200;
+    private static final long MIN_DISK_WAIT_MS = 1_000;
     private static final long AUDIT_RETRY_DELAY_MS = 2_000;
 
     private final Replica copy;
@@ -38,6 +39,7 @@ public final class Follower implements AutoCloseable {
     private long appliedCount;
     private boolean isInsideSnapshot;
     private long progressCount;
+    private long diskWaitStartMs = Long.MAX_VALUE;
 
     /** The last commit that the search for the rebuild start found, until it is applied. */
     private @Nullable CommitHeader rebuildEnd;
@@ -128,6 +130,17 @@ public final class Follower implements AutoCloseable {
         return (reader != null && reader.isQueued()) || (search != null && search.isQueued());
     }
 
+    /** Returns whether the store has accepted no commit for a second, because it waits for its writes to the disk. */
+    public boolean isAwaitingDisk() {
+        return diskWaitStartMs <= host.getNowMs() - MIN_DISK_WAIT_MS;
+    }
+
+    /** Starts, continues or ends the wait for the disk, and returns {@code isReady}. */
+    private boolean trackDiskWait(boolean isReady) {
+        diskWaitStartMs = isReady ? Long.MAX_VALUE : Math.min(diskWaitStartMs, host.getNowMs());
+        return isReady;
+    }
+
     public boolean isAnchored() {
         return chain.isAnchored();
     }
@@ -191,7 +204,7 @@ public final class Follower implements AutoCloseable {
     }
 
     private void applyCommits(CommitReader source, TaskStore store) {
-        while (host.hasRestoreBudget() && Backpressure.admitWrite(store, host)) {
+        while (host.hasRestoreBudget() && trackDiskWait(Backpressure.admitWrite(store, host))) {
             long previousBytes = source.getReadBytes();
             long previousPosition = source.getPosition();
             CommittedRecord commit = source.poll();
@@ -217,7 +230,7 @@ public final class Follower implements AutoCloseable {
     private void startReader() {
         if (offsetsAfterLoss != null) {
             // If the log was truncated by mistake, the commits in memory are the last ones.
-            if (!offsetsAfterLoss.poll() || !copy.pollCheckpoint(host)) {
+            if (!offsetsAfterLoss.poll() || !trackDiskWait(copy.pollCheckpoint(host))) {
                 return;
             }
             explainLostPosition(offsetsAfterLoss.getResult());
@@ -290,6 +303,7 @@ public final class Follower implements AutoCloseable {
 
     @Override
     public void close() {
+        diskWaitStartMs = Long.MAX_VALUE;
         if (audit != null) {
             audit.close();
             audit = null;

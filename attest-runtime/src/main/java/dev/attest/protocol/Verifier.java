@@ -49,6 +49,7 @@ public final class Verifier {
     private long observedProgressCount;
     private String awaited = "";
     private boolean hasFailed;
+    private boolean isAwaitingCheckpoint;
 
     /** {@code initialAppliedCount} is the follower's count when the copy last was a standby, or 0. */
     public Verifier(
@@ -90,6 +91,11 @@ public final class Verifier {
     /** Returns whether the claim must be released before another attempt. */
     public boolean hasFailed() {
         return hasFailed;
+    }
+
+    /** Returns whether the attempt waits for the store's writes to the disk. */
+    public boolean isAwaitingDisk() {
+        return isAwaitingCheckpoint || follower.isAwaitingDisk();
     }
 
     /** Returns whether Kafka has accepted the claim, the fences and the barrier. */
@@ -143,6 +149,7 @@ public final class Verifier {
             return null;
         }
         if (last != null && !copy.open().prepareWriteBuffer()) {
+            isAwaitingCheckpoint = !last.equals(copy.open().getDurableCommit());
             scheduling.scheduleStep(Backpressure.POLL_INTERVAL_MS);
             return null;
         }

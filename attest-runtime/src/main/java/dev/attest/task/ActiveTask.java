@@ -50,6 +50,7 @@ final class ActiveTask implements Participant {
     private final FailedRecords failures;
     private final TopicPartition changelog;
     private final ChangelogRepair repair;
+    private final ChangelogGrowth growth;
     private final MigrationReader migration;
     private final ChainMonitor chainMonitor;
     private final int maxPartBytes;
@@ -72,6 +73,7 @@ final class ActiveTask implements Participant {
     private boolean hasCaughtUp;
     private boolean isWaitingForThread;
     private long enlistedBytes;
+    private long sealedBytes;
 
     ActiveTask(
             VerifiedState state,
@@ -105,6 +107,7 @@ final class ActiveTask implements Participant {
         Changelog source =
                 new Changelog(changelog, context.log(), host.getChangelogReader(), host, host::getCommitMemory);
         repair = new ChangelogRepair(state, source, context, host);
+        growth = new ChangelogGrowth(changelog.partition(), store, context);
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
@@ -155,11 +158,14 @@ final class ActiveTask implements Participant {
     /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
+        if (growth.isSnapshotDue()) {
+            repair.requestSnapshot();
+        }
         if (repair.pollTruncation()) {
             chainMonitor.close();
             migration.close();
             enlistForRepair();
-            return true;
+            return !repair.isAwaitingCheckpoint();
         }
         readChangelog();
         store.setInputLag(execution.getInputLag());
@@ -340,13 +346,15 @@ final class ActiveTask implements Participant {
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
                         controlAttributes.saveAttributes(
-                                failures.saveSignatures(staged.progress()).withTopicIds(inputIds),
+                                growth.saveAttributes(failures.saveSignatures(staged.progress()))
+                                        .withTopicIds(inputIds),
                                 context.ownership().control().getFeatureLevel(),
                                 claim.getClaimOffset()));
             }
             List<ProducerRecord<byte[], byte[]>> parts =
                     state.getEvidenceWriter().encodeRecord(record, maxPartBytes);
             isInFlight = true;
+            sealedBytes = parts.stream().mapToLong(part -> part.value().length).sum();
             claim.getTrace().recordStep(AcquisitionTrace.Step.COMMIT_STARTED);
             return new Share(outputs, record, parts);
         } catch (StoreException e) {
@@ -383,6 +391,7 @@ final class ActiveTask implements Participant {
             if (isStoreUsable) {
                 state.applyCommit(record);
                 repair.onApplied(record.record());
+                growth.recordCommit(sealedBytes);
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());

@@ -18,8 +18,7 @@ final class Blockers {
     /** Not movable, because the tasks of a disk that is only slow would overload the next one. */
     static final Stall DISK = new Stall(Cause.DISK, "the store waits for its writes to the disk", 0, false);
 
-    static final Stall SNAPSHOT =
-            new Stall(Cause.RESTORING, "the changelog was truncated, and the owner writes the state to it again", 0);
+    static final Stall SNAPSHOT = new Stall(Cause.RESTORING, "the owner writes the state to the changelog again", 0);
 
     private static final Stall RELEASE =
             new Stall(Cause.SUSPENDED, "the last transaction or the release of the claim is not confirmed", 0);
@@ -64,11 +63,17 @@ final class Blockers {
 
     private @Nullable Stall findOwnershipBlocker(Phase phase, TaskHost host) {
         if (phase instanceof Phase.Acquiring acquiring) {
+            if (acquiring.verifier().isAwaitingDisk()) {
+                return DISK;
+            }
             return acquiring.verifier().hasAppendedBarrier()
                     ? describeRestore(acquiring.verifier().getFollower(), host.getNowMs())
                     : describeClaim(acquiring.verifier().getClaim());
         }
-        if (phase instanceof Phase.Following) {
+        if (phase instanceof Phase.Following following) {
+            if (following.follower().isAwaitingDisk()) {
+                return DISK;
+            }
             return new Stall(
                     Cause.FENCE_PENDING,
                     host.getCommitCycle().getReadySession() == null

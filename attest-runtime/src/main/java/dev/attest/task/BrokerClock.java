@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
@@ -70,6 +71,11 @@ public final class BrokerClock {
     /** Returns the brokers' clock at an instant after this call began. */
     public CompletableFuture<Long> requestTimeMs() {
         return call.requestResult();
+    }
+
+    /** Extrapolates the last comparison, if there was one. Only for delays on which no result depends. */
+    OptionalLong estimateTimeMs() {
+        return offsetMs == null ? OptionalLong.empty() : OptionalLong.of(computeExpectedTimeMs());
     }
 
     private CompletableFuture<Long> readTime() {

@@ -56,7 +56,7 @@ final class ChangelogRepair implements AutoCloseable {
         nextCheckMs = (Math.floorDiv(host.getNowMs(), intervalMs) + 1) * intervalMs;
     }
 
-    /** Advances the checks, and returns whether the changelog cannot rebuild the task. */
+    /** Advances the checks, and returns whether a snapshot must precede further input. */
     boolean pollTruncation() {
         if (offsets == null && host.getNowMs() >= nextCheckMs) {
             offsets = source.requestOffsets();
@@ -87,6 +87,15 @@ final class ChangelogRepair implements AutoCloseable {
         return last == null ? 0 : last.header().rebuildStart().offset();
     }
 
+    /** Starts a snapshot although the changelog is intact, which moves the rebuild start to its end. */
+    void requestSnapshot() {
+        isActive = true;
+    }
+
+    boolean isAwaitingCheckpoint() {
+        return snapshot == null && !Objects.equals(store.getLastCommit(), store.getDurableCommit());
+    }
+
     boolean isActive() {
         return isActive;
     }
@@ -102,7 +111,7 @@ final class ChangelogRepair implements AutoCloseable {
 
     /** Returns whether the next record can be sealed. A snapshot pauses checkpoints, so one precedes it. */
     boolean pollReady() {
-        if (snapshot != null || Objects.equals(store.getLastCommit(), store.getDurableCommit())) {
+        if (!isAwaitingCheckpoint()) {
             return canWriteSnapshot();
         }
         store.requestCheckpoint();

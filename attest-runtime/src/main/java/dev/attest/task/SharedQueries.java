@@ -42,6 +42,10 @@ public final class SharedQueries {
         brokerClock = new BrokerClock(log, topics, monitor::getDescription, clock);
     }
 
+    BrokerClock getBrokerClock() {
+        return brokerClock;
+    }
+
     /** A dry run appends no barrier and no revocation. */
     LogQueries bind(TaskHost host, boolean isDryRun, PartitionerCandidates candidates) {
         return new LogQueries() {

@@ -254,6 +254,7 @@ public final class Task {
     private static boolean isReadyForHandover(Following following) {
         Follower follower = following.follower();
         return follower.getStall() == null
+                && !follower.isAwaitingDisk()
                 && (following instanceof Standby
                         ? follower.getLag() <= CopyReport.MAX_CAUGHT_UP_LAG
                         : follower.isCaughtUp());
@@ -323,7 +324,8 @@ public final class Task {
         }
         VerifiedState state = verifier.poll(agreement.listStoredStores());
         if ((verifier.hasAppendedBarrier()
-                        && !Cursor.Stall.hasLeader(verifier.getFollower().getStall()))
+                        && !Cursor.Stall.hasLeader(verifier.getFollower().getStall())
+                        && (!verifier.isAwaitingDisk() || copy.pollDiskProgress()))
                 || verifier.getClaim().isAwaitingRelease()) {
             reporter.markProgress();
         } else {

@@ -127,7 +127,7 @@ public final class TaskReporter {
                         ? acquiring.verifier().getFollower()
                         : null;
         if (follower != null) {
-            changelogLag = follower.getStall() == null ? follower.getLag() : -1;
+            changelogLag = follower.getStall() == null && !follower.isAwaitingDisk() ? follower.getLag() : -1;
             String rebuildReason = copy.getRebuildReason();
             shownVerdict = rebuildReason == null ? verdict : new Verdict(Verdict.Kind.REBUILD, rebuildReason);
             offset = follower.isAnchored() ? Math.max(offset, follower.getPosition()) : offset;

@@ -42,7 +42,7 @@ abstract class LoadedFleetTestBase {
                 200,
                 1_000,
                 10_000,
-                3_600_000,
+                getTruncationDelayMs(),
                 30_000,
                 getMaxFeatureLevel());
         StoreOptions storeOptions = new StoreOptions(4 << 20, 20_000, 5_000, 64 << 20, 1, 0, 4, 512);
@@ -91,6 +91,10 @@ abstract class LoadedFleetTestBase {
 
     FeatureLevel getMaxFeatureLevel() {
         return FeatureLevel.LATEST;
+    }
+
+    long getTruncationDelayMs() {
+        return 3_600_000;
     }
 
     long getWriteBufferBytes() {

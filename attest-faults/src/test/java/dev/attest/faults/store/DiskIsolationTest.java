@@ -1,9 +1,11 @@
 package dev.attest.faults.store;
 
+import dev.attest.store.TaskStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectories;
@@ -11,6 +13,7 @@ import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreException;
 import dev.attest.store.StoreOptions;
+import dev.attest.store.TaskIdentity;
 import dev.attest.store.WriteBuffer;
 import dev.attest.testkit.simulation.DiskFault.Operation;
 import dev.attest.testkit.simulation.SimulatedDisk;
@@ -42,7 +45,7 @@ class DiskIsolationTest {
             int checkpointCount = 80;
             for (int count = 0; count < checkpointCount; count++) {
                 disk.setCapacityBytes(disk.getUsedBytes() + 200_000);
-                commitEntries(process, buffer, kind);
+                commitEntries(process.store, buffer, kind);
                 process.drainBackgroundWork();
             }
             int runCount = PopulatedDisk.listRuns(disk).size();
@@ -59,7 +62,8 @@ class DiskIsolationTest {
         SimulatedDisk disk = new SimulatedDisk(1);
         try (StoreProcess process = new StoreProcess(disk, 1)) {
             StoreDefinition.Kind kind = StoreDefinition.Kind.KEY_VALUE;
-            commitEntries(process, process.store.openWriteBuffer(List.of(new StoreDefinition("store", kind, 0))), kind);
+            commitEntries(
+                    process.store, process.store.openWriteBuffer(List.of(new StoreDefinition("store", kind, 0))), kind);
             disk.setCapacityBytes(5_000);
 
             assertThatThrownBy(process::drainBackgroundWork).hasMessageContaining("No space left");
@@ -114,6 +118,31 @@ class DiskIsolationTest {
         }
     }
 
+    @Test
+    void standbyReleasesItsFiltersWhileAnOwnerRecovers() {
+        StoreOptions options = StoreOptions.forTests().withMemoryBudgetBytes(32 << 10);
+        StoreDefinition.Kind kind = StoreDefinition.Kind.WINDOWED_SET;
+        List<StoreDefinition> definitions = List.of(new StoreDefinition("store", kind, 60));
+        try (StoreProcess standby = new StoreProcess(new SimulatedDisk(1).mount(), options, 1)) {
+            commitEntries(standby.store, standby.store.openWriteBuffer(definitions), kind);
+            standby.drainBackgroundWork();
+            assertThat(standby.store.isWarm()).isTrue();
+            try (TaskStore owner = standby.directory.openTask(new TaskIdentity("cluster", new UUID(1, 2), 4))) {
+                owner.setRole(CopyRole.RECOVERING);
+                WriteBuffer buffer = owner.openWriteBuffer(definitions);
+                for (int count = 0; count < 100; count++) {
+                    commitEntries(owner, buffer, kind);
+                }
+                for (int count = 0; count < 3; count++) {
+                    owner.runMaintenance(count);
+                    standby.drainBackgroundWork();
+                }
+            }
+
+            assertThat(standby.store.isWarm()).isFalse();
+        }
+    }
+
     private StateDirectory openWithFailingReads(SimulatedDisk disk, Predicate<Path> isUnreadable) {
         SimulatedFileSystem fileSystem = disk.mount();
         StateDirectory directory = StateDirectories.open(
@@ -134,7 +163,7 @@ class DiskIsolationTest {
     }
 
     /** Commits 20 KB of new entries. */
-    private void commitEntries(StoreProcess process, WriteBuffer buffer, StoreDefinition.Kind kind) {
+    private void commitEntries(TaskStore store, WriteBuffer buffer, StoreDefinition.Kind kind) {
         for (int count = 0; count < 200; count++) {
             byte[] bytes = new byte[100];
             random.nextBytes(bytes);
@@ -144,6 +173,6 @@ class DiskIsolationTest {
                 buffer.getWindowedSet("store").add(new byte[1], bytes, 0);
             }
         }
-        process.store.apply(new CommittedRecord(buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL), nextOffset++));
+        store.apply(new CommittedRecord(buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL), nextOffset++));
     }
 }

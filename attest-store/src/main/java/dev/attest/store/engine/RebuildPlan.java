@@ -22,6 +22,10 @@ record RebuildPlan(long endSequence, Map<String, RebuildStart> sweepStarts) {
 
     static RebuildPlan fromCommit(CommitRecord commit) {
         long sequence = commit.getHeader().sequence();
+        if (commit.isInsideSnapshot()) {
+            // Its sections name the start of the snapshot, which a replay from the rebuild start skips.
+            return new RebuildPlan(sequence, Map.of());
+        }
         Map<String, RebuildStart> sweepStarts = new HashMap<>();
         for (TableSection section : ((EncodedCommitRecord) commit).getSections()) {
             if (section.definition().kind() == StoreDefinition.Kind.KEY_VALUE) {

@@ -124,12 +124,15 @@ final class SetBuffer implements WindowedSetBuffer {
     /** Returns the state after {@code commit}, which seals the open layer with the entries of {@code added}. */
     SetState advanceState(TableCommit commit, DigestSummary added, boolean hasDigests) {
         // The first writer of a set can have an earlier time than the task, and the floor never decreases.
+        long timeSeconds = expiryTimeMs.orElse(commit.streamTimeMs()) / 1000;
         long expiryFloor = state.inserted().count() + added.count() == 0
                 ? state.expiryFloor()
-                : state.getMinLiveTimestamp(expiryTimeMs.orElse(commit.streamTimeMs()) / 1000, windowSeconds);
+                : state.getMinLiveTimestamp(timeSeconds, windowSeconds);
+        // Buckets never narrow, so a longer window widens them only as far as the set has filled it.
+        long spanSeconds = expiryFloor == 0 ? windowSeconds : Math.max(0, timeSeconds - expiryFloor);
         BucketLayout buckets = commit.version() == FormatVersion.V1
                 ? null
-                : state.getOrCreateBuckets().advanceTo(expiryFloor, windowSeconds);
+                : state.getOrCreateBuckets().advanceTo(expiryFloor, spanSeconds);
         state = new SetState(
                 state.inserted().plus(added), expiryFloor, windowSeconds, buckets, buckets != null && hasDigests);
         if (cursor == announced.getSize()) {

@@ -95,6 +95,21 @@ class JobQueueTest {
         assertThat(finished).containsExactly(0, 1, 2, 3, 4);
     }
 
+    @Test
+    void urgentJobsLeaveAThreadForCheckpoints() {
+        submitMerges(2);
+        submitJob(2, Priority.STANDBY_LOAD, 0);
+        submitJob(3, Priority.VERIFICATION, 0);
+        submitJob(4, Priority.TRANSFER, 0);
+        IntStream.range(5, 9).forEach(index -> submitJob(index, Priority.OWNER_LOAD, 0));
+        assertThat(started).as("jobs in an executor of 7 threads").hasSize(6);
+        submitJob(9, Priority.CHECKPOINT, 0);
+        assertThat(started).hasSize(7);
+
+        runStartedJobs();
+        assertThat(finished).hasSize(10);
+    }
+
     private JobQueue createQueue(long checkpointIntervalMs) {
         return new JobQueue(started::add, new StoreOptions(1, 1, checkpointIntervalMs, 1000, 2, 1000, 2, 1));
     }

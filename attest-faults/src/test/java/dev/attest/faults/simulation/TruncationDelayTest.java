@@ -1,0 +1,65 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.history.StateDisk;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.KnownBug;
+import dev.attest.store.FeatureLevel;
+import dev.attest.task.PhaseName;
+import org.junit.jupiter.api.Test;
+
+class TruncationDelayTest extends LoadedFleetTestBase {
+    private static final long RESTART_INTERVAL_MS = 20_000;
+    private static final int RESTARTS_PER_DELAY = 6;
+
+    private FeatureLevel maxLevel = FeatureLevel.LATEST;
+
+    @Override
+    FeatureLevel getMaxFeatureLevel() {
+        return maxLevel;
+    }
+
+    @Override
+    long getTruncationDelayMs() {
+        return RESTARTS_PER_DELAY * RESTART_INTERVAL_MS;
+    }
+
+    @Test
+    void delayContinuesAcrossRestartsWithoutADisk() {
+        startWorkers(1, 0, 1, RESTART_INTERVAL_MS);
+        restartRepeatedly(RESTARTS_PER_DELAY - 1);
+        assertThat(getLogStart()).isZero();
+
+        restartRepeatedly(3);
+        long firstStart = getLogStart();
+        assertThat(firstStart).isPositive();
+
+        restartRepeatedly(RESTARTS_PER_DELAY);
+        assertThat(getLogStart()).isGreaterThan(firstStart);
+        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug("log start at level 1")
+    void delayContinuesAcrossRestartsAtLevel1() {
+        maxLevel = FeatureLevel.LEVEL_1;
+        startWorkers(1, 0, 1, RESTART_INTERVAL_MS);
+        restartRepeatedly(2 * RESTARTS_PER_DELAY);
+
+        assertThat(getLogStart()).as("log start at level 1").isPositive();
+    }
+
+    private void restartRepeatedly(int restartCount) {
+        for (int count = 0; count < restartCount; count++) {
+            fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(count));
+            runFor(RESTART_INTERVAL_MS);
+        }
+    }
+
+    private long getLogStart() {
+        return environment
+                .getPartition(environment.getTopics().getChangelog(), 0)
+                .getOffsets()
+                .start();
+    }
+}

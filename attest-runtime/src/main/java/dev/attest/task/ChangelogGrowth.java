@@ -1,0 +1,105 @@
+package dev.attest.task;
+
+import dev.attest.changelog.Truncator;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StoreDefinition;
+import dev.attest.store.TaskStore;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Keeps a running task's changelog proportional to its state, through attributes that outlast the owner: the schedules
+ * of its truncations, and the bytes that an idle windowed set retains. The entries of a set with its own time do not expire
+ * while nothing writes it, so only a snapshot moves the rebuild start past them.
+ */
+final class ChangelogGrowth {
+    private static final String RETAINED_ATTRIBUTE = "retained-bytes";
+    private static final long MIN_RETAINED_BYTES = 32 << 20;
+    private static final int RETAINED_BYTES_PER_STATE_BYTE = 8;
+
+    /** Each change of an attribute repeats the schema in the changelog. */
+    private static final long SAVED_STEP_BYTES = 1 << 20;
+
+    private final TaskStore store;
+    private final WorkerContext context;
+    private final List<Truncator> truncators;
+    private final List<String> setTimeAttributes;
+
+    /** Names the rebuild start and the earliest own time of a set. Empty if no set has its own time. */
+    private String prefix = "";
+
+    /** The bytes that were committed since {@link #prefix} changed. */
+    private long retainedBytes;
+
+    ChangelogGrowth(int partition, TaskStore store, WorkerContext context) {
+        this.store = store;
+        this.context = context;
+        truncators = Truncator.createAll(
+                context.program().getTopics(), partition, context.settings().truncationDelayMs());
+        setTimeAttributes = context.program().getStores().stream()
+                .filter(definition -> definition.kind() == StoreDefinition.Kind.WINDOWED_SET)
+                .map(definition -> "time:" + definition.name())
+                .toList();
+        recordCommit(0);
+    }
+
+    /** Follows each applied commit, whose record has {@code byteCount} bytes. */
+    void recordCommit(long byteCount) {
+        CommitPoint last = store.getLastCommit();
+        if (last == null) {
+            return;
+        }
+        String current = formatPrefix(last.header());
+        if (current.isEmpty()) {
+            retainedBytes = 0;
+        } else if (current.equals(prefix)) {
+            retainedBytes += byteCount;
+        } else {
+            String saved = last.header().progress().attributes().getOrDefault(RETAINED_ATTRIBUTE, "");
+            retainedBytes = saved.startsWith(current) ? Long.parseLong(saved.substring(current.length())) : 0;
+        }
+        prefix = current;
+    }
+
+    private String formatPrefix(CommitHeader commit) {
+        return setTimeAttributes.stream()
+                .map(commit.progress().attributes()::get)
+                .filter(Objects::nonNull)
+                .map(Long::valueOf)
+                .min(Long::compare)
+                .map(timeMs -> "1;" + commit.rebuildStart().sequence() + ";" + timeMs + ";")
+                .orElse("");
+    }
+
+    /** Below level 3, a worker's rebuild can fail if it ends inside a snapshot. */
+    boolean isSnapshotDue() {
+        return retainedBytes > MIN_RETAINED_BYTES
+                && retainedBytes > RETAINED_BYTES_PER_STATE_BYTE * store.getDiskBytes()
+                && context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
+    }
+
+    /** Returns {@code progress} with the attributes of the next commit. */
+    InputProgress saveAttributes(InputProgress progress) {
+        CommitPoint last = store.getLastCommit();
+        if (last == null) {
+            return progress;
+        }
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        context.queries()
+                .getBrokerClock()
+                .estimateTimeMs()
+                .ifPresent(timeMs ->
+                        truncators.forEach(truncator -> truncator.saveSchedule(last.header(), timeMs, attributes)));
+        if (retainedBytes < SAVED_STEP_BYTES) {
+            attributes.remove(RETAINED_ATTRIBUTE);
+        } else {
+            attributes.put(RETAINED_ATTRIBUTE, prefix + retainedBytes / SAVED_STEP_BYTES * SAVED_STEP_BYTES);
+        }
+        return progress.withAttributes(attributes);
+    }
+}
