@@ -55,7 +55,7 @@ Both exceed a liveness timeout on c59794fc. Both passed in a diagnostic run with
 | Seed | Property | Cause |
 | --- | --- | --- |
 | 124200350 | `EveryInputGetsItsResult` | A slow final rebuild. One worker replays about 250 commits for each of five tasks, at 2 per second and task, with memtables of 200 bytes and background jobs delayed by up to 300 ms. The tasks are `ACQUIRING` and apply commits throughout. They run after 116 to 123 s, the first one 14 s after the timeout, which counts only processed input as progress |
-| 123000108 | `PlacementSettles` | Slow transfers to new standbys. They are limited to 20,000 bytes/s per worker, and one response in 30 has a flipped bit, also after the faults have stopped. The last standby is ready 10 s after the timeout. Every task has a running owner, and no input is unprocessed. Open: that standby's first transfer failed only about 300 s after its restore began, and the retry finished a checkpoint of 17,653 bytes in 918 ms. The rate limit alone does not explain that. The pauses for an overloaded worker are an untested guess |
+| 123000108 | `PlacementSettles` | Slow transfers to new standbys. They are limited to 20,000 bytes/s per worker, and one response in 30 has a flipped bit, also after the faults have stopped. The last standby is ready 10 s after the timeout. Every task has a running owner, and no input is unprocessed. A trace of the transfers shows no hang and no overload, which had been the guess. The source had just been rebuilt with memtables of 200 bytes, so four transfers pinned unmerged checkpoints of 1.2 to 1.8 MB, which merges later reduced to 18 KB. Their 6.4 MB take 320 s at the source's limit, and they advanced throughout |
 
 ## Known limit
 

@@ -69,7 +69,8 @@ class IdleSetTest {
             sendDocument();
             deployment.scheduler.runUntil(() -> countSnapshotCommits() >= snapshotCommitsBeforeCrash, 2_000);
         }
-        // Rebuilds end inside and after the interrupted snapshot. The saved count of bytes is three documents behind at most.
+        // Rebuilds end inside and after the interrupted snapshot. The saved count of bytes is three documents behind at
+        // most.
         for (int count = 0; count < 2; count++) {
             replaceWorker();
             for (int index = 0; index <= 2 * count; index++) {
@@ -113,11 +114,13 @@ class IdleSetTest {
         deployment.getWorker(workerIndex).throwNextHalt();
     }
 
-    private void sendDocument() {byte[] document = new byte[600_000];
-            random.nextBytes(document);
-            sendRecord("documents", Base64.getEncoder().encodeToString(document));}
+    private void sendDocument() {
+        byte[] document = new byte[600_000];
+        random.nextBytes(document);
+        sendRecord("documents", Base64.getEncoder().encodeToString(document));
+    }
 
-private void sendRecord(String topic, String value) {
+    private void sendRecord(String topic, String value) {
         deployment.cluster.append(new ProducerRecord<>(topic, 0, 1_000L, null, value.getBytes(StandardCharsets.UTF_8)));
     }
 }

@@ -1,9 +1,9 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.simulation.history.StateDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import org.junit.jupiter.api.Test;

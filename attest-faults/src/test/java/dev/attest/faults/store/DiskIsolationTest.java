@@ -1,6 +1,5 @@
 package dev.attest.faults.store;
 
-import dev.attest.store.TaskStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreException;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import dev.attest.testkit.simulation.DiskFault.Operation;
 import dev.attest.testkit.simulation.SimulatedDisk;

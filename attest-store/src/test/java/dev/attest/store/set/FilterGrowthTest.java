@@ -1,12 +1,13 @@
 package dev.attest.store.set;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 
 class FilterGrowthTest {
     private static final RunLayout LARGE_LAYOUT = new RunLayout(DigestSummary.ZERO, 0, 0, 0, 0, 150_000, 0, 0);
