@@ -1,6 +1,6 @@
 # Review of changed tests
 
-A fault test may be replaced only by one as strict. An independent model reviewer, which wrote none of the changes, read ten commits of 0.2.0 and every change to an existing test, invariant, workload, mutation or checker from 39d07dc to 0cdeb1f1. The system passes every restored check.
+A fault test may be replaced only by one as strict. An independent model reviewer, which wrote none of the changes, read ten commits of 0.2.0 and every change to an existing test, invariant, workload, mutation or checker from 39d07dc to 288cabdb. The system passes every restored check.
 
 ## Weakened, and restored
 
@@ -27,4 +27,5 @@ Later commits had already restored the fuzzing of format 1 (9987e45) and `PeerVe
 - **Wrong expectations:** a947f49, `NoStallIsSilent`, `OutputsAreOrdered`, and `ChaosIT`, which permits a call's timeout only after a hang of that length.
 - **Changed behavior, asserted as exactly:** the rest of 9987e45 and 4e1cbe8, `RunbookEndsTheHalt`, `OrdersModel`, `PaymentsWorkload`, `DeploymentTest`, `ClusterChangeTest`, `LeaderlessOutputIT`, `InputRecoveryIT`, `UnsafeClusterIT`, and the tests of expiry and feature levels.
 - **Stricter:** `WrongRunsTest`, `SafetyRulesTest`, `TransferTest`'s deferral, the partitioning tests and checker.
+- **Closer to Kafka:** 2e44cdff. A simulated transaction whose marker is lost still stays decided, whereas Kafka would leave it open.
 - **Mutations:** each refreshed patch removes the same rule. Only `query-revocation` was run; the rewritten `QueryIT` detects it.
