@@ -9,3 +9,5 @@ Found by an independent model tester: after a stop of more than `delete.retentio
 **Cost.** An idle table commits 24 times per retention. A fetch with a gap, also that of a transaction marker, waits for one reading of the brokers' clock. A long stop halts the task even if compaction removed only overwritten rows.
 
 **Test.** `ExpiredTombstoneTest`, with an idle table, a first load and a transactional producer as controls.
+
+**A bug of the fix.** An independent model tester found that the reload deleted the rows of a second topic that is materialized into the same store. It now rewinds all of them, and commits no position before it ends.

@@ -7,3 +7,5 @@ Found by an independent model tester: when responses above 8,900 bytes did not r
 **Fix.** While fetches from a known leader fail, a running or acquiring owner counts as waiting, so its tasks move after `progress.timeout.ms`. A larger probe would have covered only this fault.
 
 **Test.** `FailingFetchTest#taskMovesToAWorkerThatCanFetchItsInput`.
+
+**A bug of the fix.** An independent model tester found that a consumer quota now evicted a healthy worker every 12 s. A stall under a quota no longer counts (`ConsumerQuotaIT`).

@@ -27,13 +27,14 @@ public interface Cursor extends AutoCloseable {
      *
      * @param brokerId the broker of the latest attempt, or {@link #NO_BROKER} if no leader is known
      * @param cause the latest error, as a phrase for an operator
+     * @param isThrottled whether a quota of that broker delays this reader
      */
-    record Stall(long durationMs, int brokerId, String cause) {
+    record Stall(long durationMs, int brokerId, String cause, boolean isThrottled) {
         public static final int NO_BROKER = -1;
 
-        /** Returns whether {@code stall} is one of a known leader, which another worker may reach. */
-        public static boolean hasLeader(@Nullable Stall stall) {
-            return stall != null && stall.brokerId != NO_BROKER;
+        /** Returns whether another worker may not have {@code stall}: the leader is known, and no quota explains it. */
+        public static boolean mayBeLocal(@Nullable Stall stall) {
+            return stall != null && stall.brokerId != NO_BROKER && !stall.isThrottled;
         }
     }
 

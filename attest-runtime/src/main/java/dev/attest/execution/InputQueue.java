@@ -11,6 +11,7 @@ import dev.attest.runtime.Request;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,7 @@ final class InputQueue implements Handover, AutoCloseable {
 
     /** Moves to the log start, before any record is fetched. */
     void rewind() {
+        Objects.requireNonNull(freshness, "only a table is rewound").beginLoad();
         cursor.close();
         batchStart = new InputPosition(LogReader.EARLIEST, NO_EPOCH);
         batchEnd = batchStart;
@@ -244,7 +246,7 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     boolean hasFailingFetch() {
-        return Cursor.Stall.hasLeader(cursor.getStall());
+        return Cursor.Stall.mayBeLocal(cursor.getStall());
     }
 
     /** Returns why the partition delivers no records, or null. */

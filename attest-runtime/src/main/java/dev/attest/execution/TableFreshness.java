@@ -99,6 +99,10 @@ final class TableFreshness {
                 configuredRetentionMs > retentionMs ? context.queries().requestBrokerTimeMs() : null;
     }
 
+    void beginLoad() {
+        isFirstLoad = true;
+    }
+
     boolean needsCheck() {
         return !isFirstLoad && retentionMs != Long.MAX_VALUE;
     }

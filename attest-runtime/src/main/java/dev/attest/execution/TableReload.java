@@ -5,28 +5,44 @@ import dev.attest.log.InputGaps;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clears a materialized table whose gaps an operator has accepted, and loads it again up to the accepted offset. Meanwhile the
+ * Clears a materialized table whose gaps an operator has accepted, and loads it again from all its inputs. Meanwhile the
  * task does nothing else, and stream time stands still. An interrupted reload starts again.
  */
 final class TableReload {
     private static final int STEP_SIZE = 256;
 
-    private final InputRunner<?, ?> input;
+    /** An input of the store, and the offset up to which it is loaded. */
+    private record Source(InputRunner<?, ?> input, long endOffset) {
+        boolean isLoaded() {
+            return Math.max(0, input.getQueue().getPosition().offset()) >= endOffset;
+        }
+    }
+
+    private final List<Source> sources = new ArrayList<>();
     private final KeyValueSpec<?, ?> store;
-    private final long endOffset;
     private final TaskScope scope;
     private byte @Nullable [] nextKey = Scans.FIRST_KEY;
+    private boolean isNeeded;
 
-    TableReload(InputRunner<?, ?> input, KeyValueSpec<?, ?> store, InputProgress progress, TaskScope scope) {
-        this.input = input;
+    TableReload(KeyValueSpec<?, ?> store, TaskScope scope) {
         this.store = store;
         this.scope = scope;
-        endOffset = InputGaps.getFirstRequiredOffset(progress, input.getTopic());
+    }
+
+    void addInput(InputRunner<?, ?> input, InputProgress progress) {
+        InputPosition position = progress.positions().get(input.getTopic());
+        isNeeded |= isPending(progress, input.getTopic());
+        sources.add(new Source(
+                input,
+                position == null
+                        ? 0
+                        : Math.max(position.offset(), InputGaps.getFirstRequiredOffset(progress, input.getTopic()))));
     }
 
     static boolean isPending(InputProgress progress, String topic) {
@@ -35,7 +51,7 @@ final class TableReload {
     }
 
     boolean isComplete() {
-        return nextKey == null && input.getQueue().getPosition().offset() >= endOffset;
+        return !isNeeded || (nextKey == null && sources.stream().allMatch(Source::isLoaded));
     }
 
     /** Returns whether it did any work. */
@@ -44,9 +60,12 @@ final class TableReload {
             deletePage(nextKey);
             return true;
         }
+        Source source =
+                sources.stream().filter(next -> !next.isLoaded()).findFirst().orElse(sources.get(0));
+        InputRunner<?, ?> input = source.input();
         int recordCount = 0;
         // A slice ends with its batch, which bounds its bytes.
-        while (recordCount < STEP_SIZE && !isComplete() && input.getQueue().fill()) {
+        while (recordCount < STEP_SIZE && !source.isLoaded() && input.getQueue().fill()) {
             input.processFirst();
             recordCount++;
             if (input.getQueue().getFirstIndex()
@@ -54,7 +73,7 @@ final class TableReload {
                 break;
             }
         }
-        return recordCount > 0 || isComplete();
+        return recordCount > 0 || source.isLoaded();
     }
 
     private void deletePage(byte[] from) {
@@ -67,7 +86,7 @@ final class TableReload {
         }
         nextKey = page.isEmpty() ? null : page.get(page.size() - 1).getKey();
         if (nextKey == null) {
-            input.getQueue().rewind();
+            sources.forEach(source -> source.input().getQueue().rewind());
         }
     }
 }

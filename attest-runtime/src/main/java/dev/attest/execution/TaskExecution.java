@@ -66,6 +66,7 @@ final class TaskExecution implements Execution {
                 ? null
                 : new DeadLetters(
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
+        SortedMap<String, TableReload> reloadsByStore = new TreeMap<>();
         int mergedCount = 0;
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             mergedCount += binding.mode() == InputMode.MERGED ? 1 : 0;
@@ -81,10 +82,14 @@ final class TaskExecution implements Execution {
             InputRunner<?, ?> input = new InputRunner<>(binding, topic, queue, checks, scope, deadLetters);
             inputs.add(input);
             KeyValueSpec<?, ?> table = binding.findMaterializedStore();
-            if (table != null && TableReload.isPending(context.progress(), topic)) {
-                reloads.add(new TableReload(input, table, context.progress(), scope));
+            if (table != null) {
+                reloadsByStore
+                        .computeIfAbsent(table.name(), name -> new TableReload(table, scope))
+                        .addInput(input, context.progress());
             }
         }
+        reloads.addAll(reloadsByStore.values());
+        reloads.removeIf(TableReload::isComplete);
         groups = MergeGroup.createGroups(inputs);
         List<InputQueue> queues = inputs.stream().map(InputRunner::getQueue).toList();
         stageTime = StageTime.isApplicable(application, scope.getTaskCount())
@@ -377,7 +382,8 @@ final class TaskExecution implements Execution {
         SortedMap<String, InputPosition> positions = new TreeMap<>(drainedProgress.positions());
         for (InputRunner<?, ?> input : inputs) {
             InputPosition position = input.getQueue().getPosition();
-            if (position.offset() != LogReader.EARLIEST) {
+            // The former positions make the next execution repeat an unfinished reload.
+            if (position.offset() != LogReader.EARLIEST && reloads.isEmpty()) {
                 positions.put(input.getTopic(), position);
             }
         }

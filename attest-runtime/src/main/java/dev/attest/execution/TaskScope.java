@@ -242,8 +242,6 @@ final class TaskScope implements TaskContext {
             TaskTime.StoreTime storeTime = time.getStoreTime(store.name());
             if (store instanceof WindowedSetSpec<?, ?> && storeTime.isOwn()) {
                 context.state().setExpiryTimeMs(store.name(), storeTime.getTimeMs());
-            } else if (store instanceof WindowedSetSpec<?, ?> && time.getPendingTimeMs() > time.getStreamTimeMs()) {
-                context.state().setExpiryTimeMs(store.name(), time.getPendingTimeMs());
             }
         }
         time.saveAttributes(attributes);

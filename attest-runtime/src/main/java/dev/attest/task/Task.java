@@ -324,7 +324,7 @@ public final class Task {
         }
         VerifiedState state = verifier.poll(agreement.listStoredStores());
         if ((verifier.hasAppendedBarrier()
-                        && !Cursor.Stall.hasLeader(verifier.getFollower().getStall())
+                        && !Cursor.Stall.mayBeLocal(verifier.getFollower().getStall())
                         && (!verifier.isAwaitingDisk() || copy.pollDiskProgress()))
                 || verifier.getClaim().isAwaitingRelease()) {
             reporter.markProgress();

@@ -30,6 +30,7 @@ class ExpiredTombstoneTest {
             .addStore(TABLE)
             .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
             .addInput(Fixtures.createTopic("rows"), Processors.materialize(TABLE))
+            .addInput(Fixtures.createTopic("more-rows"), Processors.materialize(TABLE))
             .addInput(
                     INPUT,
                     task -> record -> task.getOutput(OUTPUT)
@@ -41,7 +42,7 @@ class ExpiredTombstoneTest {
                                             .toString()))
             .build();
 
-    private final Deployment deployment = new Deployment(1, "input", "rows", "output");
+    private final Deployment deployment = new Deployment(1, "input", "rows", "more-rows", "output");
 
     ExpiredTombstoneTest() {
         deployment.cluster.setTombstoneRetentionMs(RETENTION_MS);
@@ -51,6 +52,7 @@ class ExpiredTombstoneTest {
 
     @Test
     void longStopHaltsUntilTheTableIsLoadedAgain() {
+        deployment.sendToAll("more-rows", "3", 0);
         deployment.deploy(JOIN, 0);
         deployment.killWorker(0);
         deleteAndCompact(2 * RETENTION_MS);
@@ -64,7 +66,7 @@ class ExpiredTombstoneTest {
         }
         deployment.settle();
         deployment.deploy(JOIN, 0);
-        assertThat(joinRecord()).containsExactly("[kept=1, new=2]", "[kept=1, new=2]");
+        assertThat(joinRecord()).containsExactly("[kept=1, key-0=3, new=2]", "[kept=1, key-0=3, new=2]");
     }
 
     @Test

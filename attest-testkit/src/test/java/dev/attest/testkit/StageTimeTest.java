@@ -119,6 +119,33 @@ class StageTimeTest {
         assertThat(Fixtures.readLines(driver)).containsExactly("all=1@999");
     }
 
+    @Test
+    void handlerFindsThePairsOfItsTimeAfterAGap() {
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addStore(SEEN)
+                        .addOutput(OUTPUT)
+                        .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                        .addRepartition(STAGE, task -> record -> {
+                            task.getWindowedSet(SEEN).add("all", record.requireValue());
+                            task.getWindowStore(WINDOWS)
+                                    .update("all", record.getTimestampMs(), () -> 0L, count -> count + 1);
+                        })
+                        .addWindows(
+                                WINDOWS,
+                                task -> (key, window, count) -> task.getOutput(OUTPUT)
+                                        .emit(
+                                                key,
+                                                String.valueOf(task.getWindowedSet(SEEN)
+                                                        .contains("all", "a"))))
+                        .build(),
+                2);
+        driver.send(INPUT, "key", "a", 0);
+        driver.send(INPUT, "key", "b", 600_000);
+
+        assertThat(Fixtures.readLines(driver)).containsExactly("all=true@999");
+    }
+
     private void sendRounds() {
         for (int round = 0; round < ROUND_COUNT; round++) {
             deployment.sendToAll("input", "value-" + round, deployment.scheduler.getEpochMs());

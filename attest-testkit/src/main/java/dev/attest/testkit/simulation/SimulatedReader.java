@@ -152,7 +152,11 @@ final class SimulatedReader implements LogReader {
             unservedSinceMs = obstacle == null ? NEVER : Math.min(unservedSinceMs, nowMs);
             return obstacle == null || nowMs - unservedSinceMs < MIN_STALL_MS
                     ? null
-                    : new Stall(nowMs - unservedSinceMs, obstacle.equals(NO_LEADER) ? Stall.NO_BROKER : 0, obstacle);
+                    : new Stall(
+                            nowMs - unservedSinceMs,
+                            obstacle.equals(NO_LEADER) ? Stall.NO_BROKER : 0,
+                            obstacle,
+                            /* isThrottled= */ false);
         }
 
         private @Nullable String findObstacle() {

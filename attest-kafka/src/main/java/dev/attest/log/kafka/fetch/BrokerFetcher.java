@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.fetch;
 
+import dev.attest.log.Cursor;
 import dev.attest.log.LogReader;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.protocol.BrokerConnections;
@@ -76,6 +77,7 @@ final class BrokerFetcher {
     private final FetchSessionHandler session;
     private final PollPacer pacer;
     private final FetchSizeLimit sizeLimit = new FetchSizeLimit();
+    private long throttledUntilMs = Long.MIN_VALUE;
     private boolean isShortPolling;
     private boolean wasLongPollPrompt;
     private boolean isFetchingDeferredInput;
@@ -100,6 +102,9 @@ final class BrokerFetcher {
         List<Demand> behind = new ArrayList<>();
         List<Demand> atEnd = new ArrayList<>();
         for (Demand demand : demands) {
+            if (nowMs < throttledUntilMs) {
+                demand.cursor().state.throttledUntilMs = throttledUntilMs;
+            }
             long offset =
                     demand.cursor().state.resolvePosition(demand.position()).offset();
             long endOffset = demand.cursor().getEndOffset();
@@ -283,6 +288,11 @@ final class BrokerFetcher {
             return;
         }
         long fetchedBytes = handler.handleFetch(demands, fetched);
+        if (fetched.throttleTimeMs() > 0) {
+            // The margin covers the request that follows the delay.
+            throttledUntilMs = Math.max(
+                    throttledUntilMs, response.receivedTimeMs() + fetched.throttleTimeMs() + 2 * Cursor.MIN_STALL_MS);
+        }
         sizeLimit.recordResponse(fetchedBytes, fetched.throttleTimeMs());
         if (kind == FetchKind.DEFERRED_INPUT && fetchedBytes > 0) {
             // The next deferral is expected within this interval.

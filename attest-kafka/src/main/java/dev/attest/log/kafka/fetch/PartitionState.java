@@ -54,6 +54,7 @@ final class PartitionState {
 
     // Any thread reads these.
     volatile long highWatermark = -1;
+    volatile long throttledUntilMs = Long.MIN_VALUE;
     private volatile long unservedSinceMs = NEVER;
     private volatile int brokerId = Cursor.Stall.NO_BROKER;
     private volatile @Nullable String lastError;
@@ -90,7 +91,11 @@ final class PartitionState {
         long durationMs = nowMs - unservedSinceMs;
         return durationMs < Cursor.MIN_STALL_MS
                 ? null
-                : new Cursor.Stall(durationMs, brokerId, Objects.requireNonNullElse(lastError, "no response"));
+                : new Cursor.Stall(
+                        durationMs,
+                        brokerId,
+                        Objects.requireNonNullElse(lastError, "no response"),
+                        nowMs < throttledUntilMs);
     }
 
     /** Returns the position that a request names for a cursor at {@code position}. */
