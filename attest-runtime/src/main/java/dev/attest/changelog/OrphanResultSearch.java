@@ -1,7 +1,9 @@
 package dev.attest.changelog;
 
 import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.OutputIndex;
 import dev.attest.runtime.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,13 +14,15 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Searches one output partition, to which only this task writes, for an orphan result: one that a session of the
- * application has committed in a transaction of which the changelog has no record.
+ * application has committed in a transaction of which the changelog has neither a commit nor an {@link OutputIndex}. With
+ * an index, the {@link TearCheck} decides.
  */
 final class OrphanResultSearch {
     /** Bounds the cost of other producers' records. Beyond it, the evidence counts as missing. */
     private static final int MAX_PAGE_COUNT = 512;
 
     private final Changelog changelog;
+    private final long changelogStart;
     private final long changelogEnd;
     private final long outputEnd;
     private final BatchScan changelogScan;
@@ -37,6 +41,7 @@ final class OrphanResultSearch {
     OrphanResultSearch(
             Changelog changelog, OffsetRange changelogRange, TopicPartition output, OffsetRange outputRange) {
         this.changelog = changelog;
+        changelogStart = changelogRange.start();
         changelogEnd = changelogRange.end();
         outputEnd = outputRange.end();
         changelogScan =
@@ -57,9 +62,7 @@ final class OrphanResultSearch {
     /** Returns whether the search has ended. If {@code awaitsMarkers}, it waits for those of the application's sessions. */
     boolean poll(boolean awaitsMarkers) {
         if (changelogScan.getPosition() < changelogEnd) {
-            changelogScan.pollBatches().stream()
-                    .filter(batch -> !batch.isMarker())
-                    .forEach(changelogBatches::add);
+            pollChangelog();
         }
         if (needsOutputBatches(awaitsMarkers)) {
             List<BatchHeader> batches = outputScan.pollBatches();
@@ -80,6 +83,24 @@ final class OrphanResultSearch {
                     .orElse(-1);
         }
         return orphanOffset >= 0 || (committed.isEmpty() && !needsOutputBatches(awaitsMarkers));
+    }
+
+    private void pollChangelog() {
+        BatchPage page = changelogScan.pollPage();
+        if (page != null) {
+            page.batches().stream()
+                    .filter(batch -> !batch.isMarker() && !isUncommittedWithoutIndex(page, batch))
+                    .forEach(changelogBatches::add);
+        }
+    }
+
+    /** The last commit begins in the batch at {@code changelogStart}, which accounts for its whole transaction. */
+    private boolean isUncommittedWithoutIndex(BatchPage page, BatchHeader batch) {
+        return batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                && batch.baseOffset() > changelogStart
+                && page.decodeRecords(batch).stream()
+                        .allMatch(record ->
+                                OutputIndex.decodeRecord(changelog.partition(), record.key(), record.value()) == null);
     }
 
     private boolean needsOutputBatches(boolean awaitsMarkers) {

@@ -58,20 +58,7 @@ class LostCommitsTest extends RecoveryTestBase {
     @Test
     void repairOfATornTransactionKeepsTheEvidenceOfLaterCommits() {
         var earlierOffsets = Map.copyOf(environment.cluster().getGroupOffsets());
-        AtomicBoolean isTorn = new AtomicBoolean();
-        environment
-                .cluster()
-                .getTransactionLog()
-                .tearTransaction(new SimulatedTransactionLog.Conflict(false, partition -> {
-                    isTorn.set(true);
-                    return partition.equals(getChangelog().getName());
-                }));
-        producer.appendToAll();
-        machine.setEnabled(true);
-        assertThat(scheduler.runUntil(isTorn::get, 60_000)).isTrue();
-        machine.setEnabled(false);
-        fleet.crashAll(false);
-        runFor(1_000);
+        crashAfterAbortInChangelog();
         SimulatedPartition control =
                 environment.cluster().getPartition(environment.getTopics().getControl());
         long controlEnd = control.getOffsets().end();
@@ -79,6 +66,15 @@ class LostCommitsTest extends RecoveryTestBase {
         environment.cluster().getGroupOffsets().putAll(earlierOffsets);
         control.loseTail(controlEnd);
 
+        assertHalts(OUTPUT_REASON);
+    }
+
+    @Test
+    void committedResultsOfAnAbortedTransactionWithoutAnOutputIndexHaltTheTask() {
+        environment.cluster().setOmittingOutputIndexes(true);
+        crashAfterAbortInChangelog();
+
+        assertThat(predictHalt()).contains(OUTPUT_REASON);
         assertHalts(OUTPUT_REASON);
     }
 
@@ -142,6 +138,23 @@ class LostCommitsTest extends RecoveryTestBase {
 
         assertThat(predictHalt()).contains("is outside the range");
         assertHalts("is outside the range");
+    }
+
+    private void crashAfterAbortInChangelog() {
+        AtomicBoolean isTorn = new AtomicBoolean();
+        environment
+                .cluster()
+                .getTransactionLog()
+                .tearTransaction(new SimulatedTransactionLog.Conflict(false, partition -> {
+                    isTorn.set(true);
+                    return partition.equals(getChangelog().getName());
+                }));
+        producer.appendToAll();
+        machine.setEnabled(true);
+        assertThat(scheduler.runUntil(isTorn::get, 60_000)).isTrue();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
     }
 
     /** Processes one input, and then restores the earlier changelog and disk. */
