@@ -68,7 +68,7 @@ final class ChangelogGrowth {
 
     private String formatPrefix(CommitHeader commit) {
         return setTimeAttributes.stream()
-                .map(commit.progress().attributes()::get)
+                .map(name -> commit.progress().attributes().get(name))
                 .filter(Objects::nonNull)
                 .map(Long::valueOf)
                 .min(Long::compare)
