@@ -22,7 +22,7 @@ final class WorkerSupervisor {
 
     private final Loop[] loops;
     private final Supplier<@Nullable Throwable> fatalErrors;
-    private final Runnable storeCloser;
+    private final Thread storeCloser;
     private final Consumer<@Nullable Throwable> onEnd;
     private final AtomicInteger runningCount;
     private final Thread thread = new Thread(this::superviseLoops, "attest-supervisor");
@@ -37,7 +37,9 @@ final class WorkerSupervisor {
             Consumer<@Nullable Throwable> onEnd) {
         this.loops = loops;
         this.fatalErrors = fatalErrors;
-        this.storeCloser = storeCloser;
+        this.storeCloser = new Thread(storeCloser, "attest-close");
+        this.storeCloser.setDaemon(true);
+        this.storeCloser.setUncaughtExceptionHandler((unused, e) -> LOGGER.warn("Cannot close the stores", e));
         this.onEnd = onEnd;
         runningCount = new AtomicInteger(loops.length);
     }
@@ -88,7 +90,7 @@ final class WorkerSupervisor {
         return fatalErrors.get();
     }
 
-    /** Leaves the stores open if a thread hangs. */
+    /** Leaves the stores open if a thread or the disk hangs. */
     private void closeStores() {
         if (hasWaitedForThreads) {
             return;
@@ -100,10 +102,11 @@ final class WorkerSupervisor {
         hasWaitedForThreads = true;
         try {
             if (runningCount.get() == 0) {
-                storeCloser.run();
+                storeCloser.start();
+                TimeUnit.NANOSECONDS.timedJoin(storeCloser, THREAD_EXIT_TIMEOUT_NANOS);
             }
         } catch (Throwable e) {
-            LOGGER.warn("Cannot close the stores", e);
+            LOGGER.warn("Cannot run the thread that closes the stores", e);
         }
     }
 }

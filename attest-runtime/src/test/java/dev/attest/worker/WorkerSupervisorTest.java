@@ -12,6 +12,27 @@ import org.junit.jupiter.api.Test;
 
 class WorkerSupervisorTest {
     @Test
+    void endsWhileClosingTheStoresHangs() {
+        Loop loop = new Loop(Clock.SYSTEM) {
+            @Override
+            protected void runStep() {}
+        };
+        CompletableFuture<Void> diskResponse = new CompletableFuture<>();
+        CompletableFuture<Throwable> reported = new CompletableFuture<>();
+        var supervisor = new WorkerSupervisor(new Loop[] {loop}, () -> null, diskResponse::join, reported::complete);
+        supervisor.startThread();
+
+        loop.getTermination().complete(null);
+        supervisor.recordExit();
+
+        try {
+            assertThat(reported).succeedsWithin(Duration.ofSeconds(40)).isNull();
+        } finally {
+            diskResponse.complete(null);
+        }
+    }
+
+    @Test
     void reportsTheFailureOfAThreadThatNeverExitsOnceHeapIsAvailable() {
         Loop loop = new Loop(Clock.SYSTEM) {
             @Override

@@ -301,8 +301,9 @@ final class LocalTaskStore implements TaskStore {
         setRole(role);
     }
 
+    /** A second caller waits for the first, so that the directory is not unlocked under a job that hangs. */
     @Override
-    public void close() {
+    public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
             fail("the store is closed");
