@@ -35,6 +35,10 @@ record ChangelogHistory(int partition, List<Entry> entries) {
                 adoptRepeatedCommit(entries, index);
                 continue;
             }
+            if (record.key() == null && record.value() == null) {
+                // It only reads a broker's clock.
+                continue;
+            }
             if (record.key() != null) {
                 WireReader barrier = new WireReader("barrier", record.value(), 1);
                 barrier.readUuid();
