@@ -107,12 +107,17 @@ public final class ChangelogSource implements AutoCloseable {
      * marker follows the confirmation, so this waits until every transaction below the high watermark has its marker.
      */
     public @Nullable CommittedRecord findConfirmedCommit(int partition) {
+        return findLastCommit(partition, fetchConfirmedEnd(partition), UnreadableRecords.THROW);
+    }
+
+    /** Returns the high watermark of a leader that its replicas have confirmed. */
+    long fetchConfirmedEnd(int partition) {
         TopicPartition name = new TopicPartition(topicName, partition);
         BlockingScheduling waits = scheduling.get();
         Request<Long> end =
                 new Request<>("confirm the high watermark of " + name, waits, () -> log.getHighWatermark(name));
         waits.waitUntil("the replicas of " + name + " to confirm its leader", end::poll);
-        return findLastCommit(partition, end.getResult(), UnreadableRecords.THROW);
+        return end.getResult();
     }
 
     @Nullable

@@ -21,6 +21,15 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class CopyAudit {
     private CopyAudit() {}
 
+    /** Waits for the markers of every commit that Kafka has confirmed, and then audits the copy. */
+    public static Verdict auditAfterMarkers(TaskInspector inspector, ChangelogSource source, int partition, boolean isDeep) {
+        if (partition < source.getPartitionCount()) {
+            var unused = source.findLastCommitPoint(partition, source.fetchConfirmedEnd(partition));
+        }
+        return auditCopy(inspector, source, partition, isDeep);
+    }
+
+    /** Audits the copy against the commits below the last stable offset. */
     public static Verdict auditCopy(TaskInspector inspector, ChangelogSource source, int partition, boolean isDeep) {
         if (partition >= source.getPartitionCount()) {
             return new Verdict(Kind.HALT, "the changelog has only " + source.getPartitionCount() + " partitions");

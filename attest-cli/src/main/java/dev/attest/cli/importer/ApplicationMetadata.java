@@ -1,5 +1,7 @@
 package dev.attest.cli.importer;
 
+import dev.attest.config.ConfigurationException;
+
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
@@ -26,6 +28,14 @@ record ApplicationMetadata(ControlView control) {
 
     boolean hasLevel3() {
         return control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
+    }
+
+    /** The checks of an import would pass for a topic that the application does not read. */
+    void requireInput(String topic) {
+        Agreement agreement = control.getAgreement();
+        if (agreement != null && !agreement.getDefinition().isInput(topic)) {
+            throw new ConfigurationException("The application does not read topic " + topic + "; check --input and --application-id");
+        }
     }
 
     /** Returns the longest window that the workers have registered. */

@@ -1,5 +1,10 @@
 package dev.attest.cli.importer;
 
+import java.util.Set;
+import java.util.HashSet;
+
+import dev.attest.config.AttestConfig;
+
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -30,6 +35,7 @@ final class Cutover {
     /** The ledger property that records a group in which a member was seen, so that its stop is detectable. */
     private static final String MEMBER_SEEN_PREFIX = "member-seen/";
 
+    private final AttestConfig config;
     private final ImportSession session;
     private final TaskReports tasks;
     private final InputOffsets input;
@@ -40,8 +46,10 @@ final class Cutover {
     private SortedMap<String, String> properties = new TreeMap<>();
     private List<HandoverState> handovers = List.of();
     private boolean isSourceGroup;
+    private final Set<String> fencedApplicationIds = new HashSet<>();
 
-    Cutover(TaskReports tasks, InputOffsets input, List<SnapshotPosition> positions, PrintWriter output) {
+    Cutover(AttestConfig config, TaskReports tasks, InputOffsets input, List<SnapshotPosition> positions, PrintWriter output) {
+ this.config = config;
         session = tasks.session();
         this.tasks = tasks;
         this.input = input;
@@ -61,6 +69,10 @@ final class Cutover {
                 checkTask(position, getState(progress.get(position.partition())), logEnds[position.partition()]));
         new RestoreState(properties)
                 .checkCutover(positions, input.description().topicId().toString());
+        if (progress.stream().map(this::getState).anyMatch(HandoverState.HELD::equals)) {
+            ImportReceipts.requireFinishedImports(properties);
+            requireRepeatedImports();
+        }
         Optional.ofNullable(positions.get(0).content()).ifPresent(this::checkOutput);
         if (!properties.containsKey(RestoreState.IMPORTED)
                 && positions.get(0).content() == null
@@ -158,6 +170,9 @@ final class Cutover {
                             "Caught up, but consumer group " + groupId
                                     + " has no member that could show a stop. Stop the old system, then repeat this command with --old-system-stopped");
                 }
+                if (isSourceGroup) {
+                    fenceApplication(groupId);
+                }
                 var committed = fence.pollFinalOffsets(input.listPartitions(), producers::pollFence);
                 if (committed.isPresent()) {
                     long[] finalOffsets = checkGroupOffsets(groupId, committed.get());
@@ -183,12 +198,43 @@ final class Cutover {
 
     /** Returns once every task has committed that it writes the results from its element of {@code offsets} on. */
     void takeOver(long[] offsets) {
+        new RestoreState(properties)
+                .findSourceApplication(input.description().topicId().toString(), tasks.readMetadata().describeOutput())
+                .ifPresent(this::fenceApplication);
         sendHandover(offsets, /* isFinal= */ true);
         session.waitForAllTasks();
     }
 
     long[] getStartOffsets() {
         return startOffsets;
+    }
+
+    /** After a reset, the exported application has this one's ID. */
+    private void fenceApplication(String applicationId) {
+        if (!applicationId.equals(tasks.applicationId()) && fencedApplicationIds.add(applicationId)) {
+            ApplicationFence.fenceApplication(config, input.admin(), applicationId, positions.size());
+            output.println("Halted and fenced application " + applicationId + ".");
+        }
+    }
+
+    /** A replay refuses imports, and the results need not show one, so this check precedes the replay. */
+    private void requireRepeatedImports() {
+        TaskContent first = positions.get(0).content();
+        if (!isSourceGroup || first == null || properties.containsKey(RestoreState.IMPORTED_ROWS)) {
+            return;
+        }
+        String importTopic = Payments.IMPORTS.resolveName(first.applicationId());
+        var published = ClusterAdmin.getResult(
+                input.admin().listConsumerGroupOffsets(first.applicationId()).partitionsToOffsetAndMetadata());
+        for (SnapshotPosition position : positions) {
+            TaskContent content = position.content();
+            OffsetAndMetadata offset = published.get(new TopicPartition(importTopic, position.partition()));
+            if (content != null && offset != null && offset.offset() > content.importOffset()) {
+                throw new ConfigurationException("Application " + first.applicationId() + " has read topic " + importTopic
+                        + " since the backup. Repeat its imports since then. If it had none, pass a copy of "
+                        + SnapshotPosition.FILE_NAME + " with only its first four columns");
+            }
+        }
     }
 
     private static String describeWait(String groupId, GroupFence.State state) {

@@ -143,7 +143,7 @@ public final class CutoverCommand implements Callable<Integer> {
         try (ReplayCheck replay = new ReplayCheck(connection, input);
                 ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
-            Cutover cutover = new Cutover(new TaskReports(session, changelog, applicationId), input, positions, output);
+            Cutover cutover = new Cutover(config, new TaskReports(session, changelog, applicationId), input, positions, output);
             if (groupId != null) {
                 cutover.checkGroup(groupId);
             }

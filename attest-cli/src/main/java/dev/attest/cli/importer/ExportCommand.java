@@ -203,7 +203,7 @@ public final class ExportCommand implements Callable<Integer> {
                         ids.getRowCount(),
                         ids.computeChecksum(),
                         totals.getRowCount(),
-                        totals.computeChecksum()));
+                        totals.computeChecksum(), evidence.getImportOffset(progress)));
     }
 
     private static void writeTotal(ExportFile file, MerchantTotal row, RestoredTotal restored) {

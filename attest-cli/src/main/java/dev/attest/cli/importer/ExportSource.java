@@ -64,6 +64,11 @@ final class ExportSource {
         return metadata.describeOutput();
     }
 
+    long getImportOffset(InputProgress progress) {
+        InputPosition position = progress.positions().get(importTopic);
+        return position == null ? 0 : Math.max(0, position.offset());
+    }
+
     /** Throws unless {@code progress} is that of the task's last commit, and states which payments its rows reflect. */
     void checkTask(int partition, InputProgress progress) {
         var halt = metadata.control().getTask(partition).halt();

@@ -140,6 +140,7 @@ public final class ImportCommand implements Callable<Integer> {
         try (ImportSession session = topic.openSession(connection, timeout, output);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
             TaskReports tasks = new TaskReports(session, changelog, topic.applicationId());
+            tasks.readMetadata().requireInput(inputTopic);
             if (backup != null && backup.partitionCount() != partitionCount && mismatch != null) {
                 throw new ConfigurationException(mismatch);
             }
@@ -153,6 +154,10 @@ public final class ImportCommand implements Callable<Integer> {
             }
             long[] startOffsets = session.runImport(computeImportId(), () -> {
                 requireNoReplay(tasks);
+                if (tasks.readMetadata().hasLevel3()) {
+                    session.sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ false));
+                    session.flushBatches();
+                }
                 if (restore != null) {
                     restore.sendPreamble();
                 }
@@ -169,7 +174,7 @@ public final class ImportCommand implements Callable<Integer> {
                 // A task can have refused a batch of the earlier run.
                 Arrays.fill(startOffsets, 0);
             }
-            confirmImport(tasks, startOffsets, restore);
+            confirmImport(tasks, startOffsets, restore, backup == null || backup.fileCount() < files.size());
         }
         output.println("The workers have committed all rows.");
         return Main.SUCCESS;
@@ -187,7 +192,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private void confirmImport(TaskReports tasks, long[] startOffsets, @Nullable Restore restore)
+    private void confirmImport(TaskReports tasks, long[] startOffsets, @Nullable Restore restore, boolean hasPlainFile)
             throws IOException, InterruptedException {
         if (!tasks.requireAppliedRows(startOffsets)) {
             output.println("Workers of 0.2.0 report a total that would overflow only in their logs.");
@@ -197,6 +202,10 @@ public final class ImportCommand implements Callable<Integer> {
         }
         if (tasks.readMetadata().hasLevel3()) {
             tasks.session().sendProperties(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
+            if (hasPlainFile) {
+                tasks.session().sendProperties(Map.of(RestoreState.IMPORTED_ROWS, RestoreState.TRUE));
+            }
+            tasks.session().sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ true));
             tasks.session().waitForAllTasks();
         }
     }

@@ -1,5 +1,8 @@
 package dev.attest.cli.importer;
 
+import java.util.stream.Stream;
+import dev.attest.store.InputProgress;
+
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
@@ -35,7 +38,8 @@ final class Restore {
         state.requireSingleBackup();
         openingProperties = state.takeAdditions();
         backup.checksums().forEach(state::addFile);
-        List<HandoverState> handovers = tasks.readProgress().stream()
+        List<InputProgress> commits = tasks.readProgress();
+        List<HandoverState> handovers = commits.stream()
                 .map(progress -> HandoverState.fromProgress(progress, input.name()))
                 .toList();
         for (SnapshotPosition position : backup.positions()) {
@@ -43,8 +47,19 @@ final class Restore {
                 checkStart(position, handovers.get(position.partition()));
             }
         }
+        boolean isHeld = handovers.stream().allMatch(HandoverState.HELD::equals);
+        if (!isHeld
+                && !openingProperties.isEmpty()
+                && commits.stream().anyMatch(progress -> progress.streamTimeMs() > 0)
+                && backup.positions().stream()
+                        .flatMap(position -> Stream.ofNullable(position.content()))
+                        .allMatch(content -> content.applicationId().equals(tasks.applicationId()))) {
+            throw new ConfigurationException("Application " + tasks.applicationId()
+                    + " has state, and the backup can be its own, whose payments would count twice."
+                    + " Restore into a new application with --await-cutover");
+        }
         String missing = state.describeMissingParts();
-        if (missing != null && !handovers.stream().allMatch(HandoverState.HELD::equals)) {
+        if (missing != null && !isHeld) {
             throw new ConfigurationException("The files lack " + missing
                     + ". Only an application that waits with --await-cutover can import a backup in parts");
         }

@@ -1,5 +1,7 @@
 package dev.attest.cli.importer;
 
+import java.util.Optional;
+
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import java.util.List;
@@ -20,9 +22,13 @@ final class RestoreState {
     /** Set by every import that has succeeded. */
     static final String IMPORTED = "imported";
 
+    /** Set by every import that has succeeded with a file that is not of a backup. */
+    static final String IMPORTED_ROWS = "imported-rows";
+
     static final String TRUE = "true";
 
     private static final String TASK_PREFIX = "task/";
+    private static final String SOURCE_PREFIX = "source/";
     private static final String FILE_PREFIX = "file/";
     private static final String PARTITIONER_PREFIX = "partitioner/";
     private static final int MAX_LISTED_COUNT = 5;
@@ -55,11 +61,23 @@ final class RestoreState {
 
     void addTask(SnapshotPosition position) {
         TaskContent content =
-                Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, "", 0, "", 0, ""));
+                Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, "", 0, "", 0, "", 0));
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),
                 position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
                         + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum());
+        if (!content.output().isEmpty()) {
+            addProperty(formatSourceName(position.topicId(), content.output()), content.applicationId());
+        }
+    }
+
+    /** Returns the exported application if it has this input and this {@linkplain TaskContent#output output}. */
+    Optional<String> findSourceApplication(String inputTopicId, String output) {
+        return Optional.ofNullable(properties.get(formatSourceName(inputTopicId, output)));
+    }
+
+    private static String formatSourceName(String inputTopicId, String output) {
+        return SOURCE_PREFIX + inputTopicId + "/" + output.split("/", -1)[0];
     }
 
     void addFile(String checksum) {

@@ -1,5 +1,8 @@
 package dev.attest.cli.importer;
 
+import dev.attest.payments.PaymentResults;
+import dev.attest.payments.RestoredTotal;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
@@ -63,6 +66,8 @@ final class ResultComparison {
 
     private void compareTotals(List<SnapshotPosition> positions, List<TopicPartition> outputs) {
         Map<TotalKey, Total> actual = new HashMap<>();
+        // The last result of a merchant can precede an import that the restore has repeated.
+        Map<TotalKey, Total> withoutImports = new HashMap<>();
         Map<Integer, OffsetRange> replayedRanges = new HashMap<>();
         for (SnapshotPosition position : positions) {
             int partition = position.partition();
@@ -76,7 +81,12 @@ final class ResultComparison {
                     new OffsetRange(
                             position.nextOffset(), state.getInputOffsets().getOrDefault(inputTopic, 0L)));
             MerchantTotal.scanTotals(state)
-                    .forEach(row -> actual.put(new TotalKey(partition, row.merchant(), row.currency()), row.total()));
+                    .forEach(row -> {
+ TotalKey key = new TotalKey(partition, row.merchant(), row.currency());
+ actual.put(key, row.total());
+ Total earlier = RestoredTotal.computeTotalWithoutImports(state, row);
+ if (!earlier.equals(row.total())) { withoutImports.put(key, earlier); }
+});
         }
         // The payment that set a task's stream time precedes its position.
         long startTimeMs = positions.stream()
@@ -88,7 +98,7 @@ final class ResultComparison {
                 output -> readRecords(output, startTimeMs, record -> addResult(record, replayedRanges, expected)));
         expected.forEach((key, total) -> {
             Total replayed = actual.getOrDefault(key, new Total(0, 0));
-            if (!replayed.equals(total)) {
+            if (!replayed.equals(total) && !total.equals(withoutImports.get(key))) {
                 throw new IllegalStateException("The replay gives merchant " + key.merchant() + " the " + key.currency()
                         + " "
                         + replayed + ", but its last result has " + total + ". Restore into a new application with the"
@@ -102,18 +112,30 @@ final class ResultComparison {
             ConsumerRecord<byte[], byte[]> record,
             Map<Integer, OffsetRange> replayedRanges,
             Map<TotalKey, Total> totals) {
-        Matcher result =
-                RESULT.matcher(record.key() == null || record.value() == null ? "" : new String(record.value(), UTF_8));
+        String value = record.key() == null || record.value() == null ? "" : new String(record.value(), UTF_8);
+        Matcher result = RESULT.matcher(value);
         if (result.find()) {
             int partition = Integer.parseInt(result.group(4));
-            long offset = Long.parseLong(result.group(5));
-            OffsetRange range = replayedRanges.get(partition);
-            if (range != null && offset >= range.start() && offset < range.end()) {
+            if (isReplayed(replayedRanges, partition, Long.parseLong(result.group(5)))) {
                 totals.put(
                         new TotalKey(partition, new String(record.key(), UTF_8), result.group(1)),
                         new Total(Long.parseLong(result.group(2)), Long.parseLong(result.group(3))));
             }
+            return;
         }
+        Matcher rejection = PaymentResults.RESULT_PATTERN.matcher(value);
+        if (rejection.matches()
+                && rejection.group("removed") != null
+                && isReplayed(replayedRanges, Integer.parseInt(rejection.group("partition")), Long.parseLong(rejection.group("offset")))) {
+            throw new IllegalStateException("An operator removed the payment at offset " + rejection.group("offset")
+                    + " of partition " + rejection.group("partition") + ", but the replay has processed it. Restore a later backup."
+                    + " To accept the difference, repeat this command without --start-from-group");
+        }
+    }
+
+    private static boolean isReplayed(Map<Integer, OffsetRange> replayedRanges, int partition, long offset) {
+        OffsetRange range = replayedRanges.get(partition);
+        return range != null && offset >= range.start() && offset < range.end();
     }
 
     private void readRecords(

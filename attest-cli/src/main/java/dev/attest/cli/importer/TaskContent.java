@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * file, or empty if the task has no such row.
  *
  * @param output see {@link ApplicationMetadata#describeOutput}
+ * @param importOffset the task's position in the import topic
  */
 record TaskContent(
         String applicationId,
@@ -19,7 +20,8 @@ record TaskContent(
         long idCount,
         String idsChecksum,
         long totalCount,
-        String totalsChecksum) {
+        String totalsChecksum,
+ long importOffset) {
     static final List<String> COLUMNS = List.of(
             "application_id",
             "partition_count",
@@ -28,7 +30,8 @@ record TaskContent(
             "id_count",
             "ids_sha256",
             "total_count",
-            "totals_sha256");
+            "totals_sha256",
+ "import_offset");
 
     static TaskContent fromRow(NamedCsvRecord row) {
         Iterator<String> values = COLUMNS.stream().map(row::getField).iterator();
@@ -40,11 +43,12 @@ record TaskContent(
                 Long.parseLong(values.next()),
                 values.next(),
                 Long.parseLong(values.next()),
-                values.next());
+                values.next(),
+ Long.parseLong(values.next()));
     }
 
     Stream<Object> streamValues() {
         return Stream.of(
-                applicationId, partitionCount, windowSeconds, output, idCount, idsChecksum, totalCount, totalsChecksum);
+                applicationId, partitionCount, windowSeconds, output, idCount, idsChecksum, totalCount, totalsChecksum, importOffset);
     }
 }

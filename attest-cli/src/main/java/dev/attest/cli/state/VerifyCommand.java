@@ -54,7 +54,7 @@ public final class VerifyCommand implements Callable<Integer> {
             try (LogAudit audit = new LogAudit(source, control.getView(), control.getDescription())) {
                 verdicts = partitions.parallelStream()
                         .map(partition -> addSharedHalt(
-                                CopyAudit.auditCopy(directory.createInspector(), source, partition, isDeep),
+                                CopyAudit.auditAfterMarkers(directory.createInspector(), source, partition, isDeep),
                                 () -> Optional.ofNullable(control.findHaltReason(partition))
                                         .or(() -> Optional.ofNullable(audit.findHaltReason(partition)))))
                         .toList();

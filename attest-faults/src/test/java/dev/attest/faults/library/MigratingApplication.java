@@ -77,6 +77,10 @@ final class MigratingApplication implements AutoCloseable {
                                 published -> assertThat(published.offset()).isEqualTo(offset)));
     }
 
+    ChildProcess getWorker() {
+        return worker;
+    }
+
     String readWorkerLog() {
         return worker.readLog();
     }

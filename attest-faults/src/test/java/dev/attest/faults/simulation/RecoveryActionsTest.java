@@ -1,5 +1,8 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.recovery.CopyAudit;
+import dev.attest.recovery.ChangelogSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -316,5 +319,21 @@ class RecoveryActionsTest extends RecoveryTestBase {
         scheduler.runUntil(append::isDone, 1_000);
         assertThat(countResultsOfOneMoreInput()).isZero();
         assertThat(fleet.listCopies(0).get(0).verdict().reason()).contains("the committed position belongs to ID");
+    }
+
+    /** An open transaction holds the last stable offset before a confirmed commit, as a delayed marker does. */
+    @Test
+    void auditWaitsForACommitAboveTheLastStableOffset() {
+        var blocker = environment.cluster().beginTransaction();
+        blocker.append(new ProducerRecord<>(environment.getTopics().getChangelog(), 0, null, new byte[1]));
+        commitProgress(progress -> progress);
+        scheduler.schedule(10_000, blocker::abort);
+        RecoverProcess process = new RecoverProcess(environment, fleet, history, machine.getDisk());
+        TaskInspector inspector = new TaskInspector(process.getFileSystem(), StateDisk.DIRECTORY);
+
+        try (var source = new ChangelogSource(process.connect(), process.getApplicationId(), process::getScheduling)) {
+            assertThat(CopyAudit.auditCopy(inspector, source, 0, false).reason()).endsWith("is the last one");
+            assertThat(CopyAudit.auditAfterMarkers(inspector, source, 0, false).reason()).endsWith("1 commit(s) behind");
+        }
     }
 }

@@ -1,0 +1,69 @@
+package dev.attest.cli.importer;
+
+import dev.attest.harness.cluster.ClusterAdmin;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.cli.state.ControlSnapshot;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.control.ControlWriter;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.runtime.BlockingScheduling;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+
+/**
+ * Ends the commits of the attest application that a cut-over replaces. Its workers join no consumer group, so a {@link
+ * GroupFence} does not stop one that is paused or cut off.
+ */
+final class ApplicationFence {
+    private ApplicationFence() {}
+
+    /** Halts each task of {@code applicationId}, and then fences its sessions. A session that claims a task later reads the halt. */
+    static void fenceApplication(AttestConfig config, Admin admin, String applicationId, int taskCount) {
+        Topics topics = Topics.createInternal(applicationId);
+        try (Log log = KafkaLog.connectForWriting(config, topics)) {
+            Set<UUID> sessionIds = new HashSet<>();
+            if (!log.describeTopics(List.of(topics.getControl().topic())).join().topics().isEmpty()) {
+                haltTasks(log, topics, taskCount, config.getApplicationId());
+                ControlView control = new ControlSnapshot(log, topics).getView();
+                for (int partition = 0; partition < taskCount; partition++) {
+                    control.getTask(partition).claims().forEach(claim -> sessionIds.add(claim.value().sessionId()));
+                }
+            }
+            // Claims can have been lost with the control topic.
+            ClusterAdmin.getResult(admin.listTransactions().all())
+                    .forEach(listing -> topics.findSessionId(listing.transactionalId()).ifPresent(sessionIds::add));
+            waitForAll("the fence of a session", sessionIds.stream().map(log::fence));
+        } catch (CompletionException e) {
+            throw new IllegalStateException(
+                    "Cannot halt and fence application " + applicationId + ", which needs the ACLs of its workers: " + e.getCause(), e);
+        }
+    }
+
+    private static void haltTasks(Log log, Topics topics, int taskCount, String successorId) {
+        ControlView control = new ControlSnapshot(log, topics).getView();
+        ControlWriter writer = new ControlWriter(log, topics.getControl());
+        String reason = "the application has been replaced by a cut-over to " + successorId
+                + ". Resume it only if that application has not taken over";
+        waitForAll(
+                "an append to " + topics.getControl(),
+                IntStream.range(0, taskCount)
+                        .filter(partition -> control.getTask(partition).halt() == null)
+                        .mapToObj(partition -> writer.append(new ControlRecord.Halt(partition, reason))));
+    }
+
+    private static void waitForAll(String description, Stream<CompletableFuture<?>> requests) {
+        BlockingScheduling scheduling = new BlockingScheduling();
+        requests.toList().forEach(request -> scheduling.waitForResult(description, request));
+    }
+}

@@ -1,0 +1,140 @@
+package dev.attest.faults.library;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore accounts for what the exported application has done since its backup, and can still do. */
+class RestoreGuardIT {
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = MigratingApplication.startCluster(directory);
+    }
+
+    @Test
+    void pausedWorkerOfTheExportedApplicationCommitsNothing() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "paused", "paused", 1);
+                var target = new MigratingApplication(cluster, directory, "replacement", "paused", 1)) {
+            ExportedState backup = restoreOnePayment(source, target);
+            source.getWorker().pause();
+
+            target.cutOver(backup).requireExitCode(0);
+            source.sendPayment(null, "m", "next", 1);
+            assertThat(source.readResults(2)).hasSize(2);
+            source.getWorker().resume();
+
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> source.readWorkerLog().contains("has been replaced")
+                            || source.readResults(2).size() > 2);
+            assertThat(source.readResults(2)).hasSize(2);
+        }
+    }
+
+    @Test
+    void importAfterTheBackupMustBeRepeated() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "corrected", "corrected", 1);
+                var target = new MigratingApplication(cluster, directory, "repeated", "corrected", 1)) {
+            ExportedState backup = restoreOnePayment(source, target);
+            source.sendPayment(null, "m", "later", 1);
+            source.waitForPublishedOffset(2);
+            source.importTotals("m,EUR,1000,1").requireExitCode(0);
+            source.stopWorker();
+
+            assertThat(target.cutOver(backup, "--start-from-group=corrected").requireExitCode(2))
+                    .contains("Repeat its imports");
+            target.importTotals("m,EUR,1000,1").requireExitCode(0);
+            target.cutOver(backup, "--start-from-group=corrected").requireExitCode(0);
+
+            target.sendPayment(null, "m", "next", 1);
+            assertThat(source.readResults(3).get(2)).contains("\"total_minor\":1102,");
+        }
+    }
+
+    @Test
+    void replayOfASkippedPaymentIsRefused() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "skipping", "skipping", 1);
+                var target = new MigratingApplication(cluster, directory, "accepting", "skipping", 1)) {
+            ExportedState backup = restoreOnePayment(source, target);
+            source.stopWorker();
+            source.sendPayment(null, "m", "skipped", 1);
+            source.getJob().runCommand("recover", "skip", "--partition=0", "--topic=skipping-input", "--offset=1");
+            source.startWorker();
+            assertThat(source.readResults(2).get(1)).contains("by an operator");
+            source.waitForPublishedOffset(2);
+            source.stopWorker();
+
+            assertThat(target.cutOver(backup, "--start-from-group=skipping").requireExitCode(1))
+                    .contains("An operator removed the payment at offset 1");
+        }
+    }
+
+    @Test
+    void applicationRefusesItsOwnBackupWithAnotherInput() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "own", "own", 1)) {
+            source.startWorker();
+            source.sendPayment(null, "m", "first", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            List<Path> files = source.exportState().listFiles("");
+
+            assertThat(source.getJob()
+                            .runCommand("import", "--input=own-output", "--progress-directory=" + directory,
+                                    files.get(0).toString(), files.get(1).toString())
+                            .requireExitCode(2))
+                    .contains("does not read topic own-output");
+
+            source.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of("own-input")).all());
+            cluster.createTopic("own-input", 1);
+            source.runRecover("repin");
+            source.runRecover("resume");
+            source.startWorker();
+            assertThat(source.importFiles(files).requireExitCode(2)).contains("count twice");
+        }
+    }
+
+    @Test
+    void failedImportBlocksTheCutoverUntilItIsRepeated() throws IOException {
+        try (var target = new MigratingApplication(cluster, directory, "partial", "partial", 1)) {
+            target.startWorker("--await-cutover");
+            String validRows = "merchant_id,payment_id,timestamp_ms\nm,a,1700000000000\n";
+            Path file = Files.writeString(directory.resolve("partial.csv"), validRows + "m,b,yesterday\n");
+            target.importFiles(List.of(file)).requireExitCode(2);
+
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("partial.csv");
+
+            Files.writeString(file, validRows + "m,b,1700000000000\n");
+            target.importFiles(List.of(file)).requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.sendPayment(null, "m", "b", 1);
+            assertThat(target.readResults(1).get(0)).contains("duplicate");
+        }
+    }
+
+    private static ExportedState restoreOnePayment(MigratingApplication source, MigratingApplication target)
+            throws IOException {
+        source.startWorker();
+        target.startWorker("--await-cutover", "--output=" + source.getJob().getOutputTopic());
+        source.sendPayment(null, "m", "first", 100);
+        assertThat(source.readResults(1)).hasSize(1);
+        ExportedState backup = source.exportState();
+        target.importFiles(backup.listFiles("")).requireExitCode(0);
+        return backup;
+    }
+}
