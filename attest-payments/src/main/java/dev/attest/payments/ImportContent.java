@@ -18,6 +18,11 @@ public final class ImportContent {
         return scanEntries(value, (merchant, paymentId) -> {}).hasFinalHandover;
     }
 
+    /** Returns whether {@code value} has a seen ID or a total. */
+    public static boolean hasRows(byte[] value) {
+        return scanEntries(value, (merchant, paymentId) -> {}).hasRows;
+    }
+
     /** Passes the merchant and the payment ID of each seen ID in {@code value} to {@code action}. */
     public static void visitIds(byte[] value, BiConsumer<byte[], byte[]> action) {
         var unused = scanEntries(value, action);
@@ -41,6 +46,7 @@ public final class ImportContent {
 
     private static final class Scan implements ImportBatch.Visitor {
         private final BiConsumer<byte[], byte[]> idAction;
+        private boolean hasRows;
         private boolean hasHandover;
         private boolean hasFinalHandover;
 
@@ -50,11 +56,13 @@ public final class ImportContent {
 
         @Override
         public void visitId(byte[] merchant, byte[] paymentId, long timestampMs) {
+            hasRows = true;
             idAction.accept(merchant, paymentId);
         }
 
         @Override
         public void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+            hasRows = true;
             idAction.accept(merchant, paymentId);
         }
 
@@ -65,10 +73,14 @@ public final class ImportContent {
         }
 
         @Override
-        public void visitTotal(byte[] merchant, byte[] currency, Total total) {}
+        public void visitTotal(byte[] merchant, byte[] currency, Total total) {
+            hasRows = true;
+        }
 
         @Override
-        public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {}
+        public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
+            hasRows = true;
+        }
 
         @Override
         public void visitProperty(String name, String value) {}

@@ -22,7 +22,8 @@ public final class CopyAudit {
     private CopyAudit() {}
 
     /** Waits for the markers of every commit that Kafka has confirmed, and then audits the copy. */
-    public static Verdict auditAfterMarkers(TaskInspector inspector, ChangelogSource source, int partition, boolean isDeep) {
+    public static Verdict auditAfterMarkers(
+            TaskInspector inspector, ChangelogSource source, int partition, boolean isDeep) {
         if (partition < source.getPartitionCount()) {
             var unused = source.findLastCommitPoint(partition, source.fetchConfirmedEnd(partition));
         }

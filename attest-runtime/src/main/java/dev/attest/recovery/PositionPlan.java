@@ -194,6 +194,9 @@ final class PositionPlan {
         progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
         boolean isNewTopic = !FormerPositions.isUndecided(position)
                 && target.offset() == task.inputs().getStartOffset();
+        if (replayCount == 0 && isNewTopic && hasAttributes()) {
+            progress = ResultsStart.recordEnd(log, progress, task.output());
+        }
         if (replayCount == 0
                 && (isNewTopic || (task.getEndOffset() == 0 && (offset <= resultsEnd || policy.isMatchConfirmed())))) {
             return;

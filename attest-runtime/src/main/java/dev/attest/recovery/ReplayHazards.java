@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.Agreement;
 import dev.attest.execution.TaskTime;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
@@ -18,12 +19,13 @@ final class ReplayHazards {
         if (importedOffset >= 0) {
             return "the ID at offset " + importedOffset + " was also imported, and their order is lost";
         }
+        Agreement agreement = log.getControl().getAgreement();
         for (StoreDefinition store : ControlRestoration.listCommittedStores(log.getSource(), partition)) {
-            if (log.getControl().getIdentities().stream()
-                    .anyMatch(identity ->
-                            identity.stores().getOrDefault(store.name(), store).windowSeconds()
-                                    > store.windowSeconds())) {
-                return "the window of store " + store.name() + " has grown since the last commit";
+            if (agreement != null
+                    && agreement.listStoredStores().stream()
+                            .anyMatch(agreed -> agreed.name().equals(store.name())
+                                    && agreed.windowSeconds() != store.windowSeconds())) {
+                return "the window of store " + store.name() + " has changed since the last commit";
             }
         }
         return findTimeJump(

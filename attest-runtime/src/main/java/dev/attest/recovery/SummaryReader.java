@@ -29,10 +29,19 @@ final class SummaryReader {
             DamagedLog log,
             TopicPartition partition,
             Function<ConsumerRecord<byte[], byte[]>, @Nullable RecordSummary> parser) {
+        this(log, partition, InputProbe.getOffsets(log, partition), parser);
+    }
+
+    /** Reads only the retained offsets of {@code range}. */
+    SummaryReader(
+            DamagedLog log,
+            TopicPartition partition,
+            OffsetRange range,
+            Function<ConsumerRecord<byte[], byte[]>, @Nullable RecordSummary> parser) {
         this.log = log;
         this.partition = partition;
         this.parser = parser;
-        range = InputProbe.getOffsets(log, partition);
+        this.range = range;
     }
 
     /** Returns whether {@code partition} has a record from {@code startOffset} to before {@code endOffset}. */

@@ -82,8 +82,8 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
     }
 
     /**
-     * Returns false if the markers before {@code offset} of a mirror show that it is not the position. The last of them
-     * must have the distance from it that the state at {@code last} records.
+     * Returns false if the markers of a mirror contradict {@code offset} as the position, or fit another one too. The
+     * last one before it must have the distance from it that the state at {@code last} records.
      */
     boolean matchesMirrorOffset(long offset, CommitHeader last) {
         RecordSummary marker =
@@ -107,9 +107,15 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
             return true;
         }
         long expectedOffset = offset - (getOffset() - processedOffset.get());
-        return marker == null
+        boolean isConsistent = marker == null
                 ? expectedOffset < InputProbe.getOffsets(log, partition).start()
                 : marker.inputOffset() == expectedOffset;
+        // A mirror lowers offsets, so any marker up to processedOffset could be the processed one.
+        return isConsistent
+                && (offset == getOffset()
+                        || createReader(record -> record.key() != null && record.offset() != expectedOffset)
+                                .readRecords(0, processedOffset.get() + 1, 1)
+                                .isEmpty());
     }
 
     private boolean hasUnreadValue(Predicate<byte[]> test) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.log.OffsetRange;
 import dev.attest.store.InputProgress;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param results newest first
  */
-record TaskResults(TopicPartition input, SummaryReader inputs, SummaryReader.Tail results) {
+record TaskResults(TopicPartition input, TopicPartition output, SummaryReader inputs, SummaryReader.Tail results) {
     /** Returns null for another job, if the results are spread over several partitions, or if retention has removed all. */
     static @Nullable TaskResults findResults(DamagedLog log, int partition, InputProgress progress) {
         ResultFormat format = findFormat(log);
@@ -50,14 +51,21 @@ record TaskResults(TopicPartition input, SummaryReader inputs, SummaryReader.Tai
                 != log.getSource().getPartitionCount()) {
             return null;
         }
-        var outputs =
-                new SummaryReader(log, new TopicPartition(output, partition), record -> parseResult(format, record));
+        TopicPartition outputPartition = new TopicPartition(output, partition);
+        OffsetRange retained = InputProbe.getOffsets(log, outputPartition);
+        long firstOffset = Math.min(ResultsStart.getOffset(log, progress, output), retained.end());
+        var outputs = new SummaryReader(
+                log,
+                outputPartition,
+                new OffsetRange(Math.max(firstOffset, retained.start()), retained.end()),
+                record -> parseResult(format, record));
         SummaryReader.Tail results = outputs.openTail(Long.MAX_VALUE);
-        if (results.findRecord(0) == null && outputs.getStartOffset() > 0) {
+        if (results.findRecord(0) == null && retained.start() > firstOffset) {
             return null;
         }
         TopicPartition input = new TopicPartition(inputs.get(0), partition);
-        return new TaskResults(input, new SummaryReader(log, input, record -> parseInput(format, record)), results);
+        return new TaskResults(
+                input, outputPartition, new SummaryReader(log, input, record -> parseInput(format, record)), results);
     }
 
     /** Returns null for another job. */

@@ -1,12 +1,11 @@
 package dev.attest.cli.importer;
 
-import dev.attest.harness.cluster.ClusterAdmin;
-
-import dev.attest.config.AttestConfig;
 import dev.attest.cli.state.ControlSnapshot;
+import dev.attest.config.AttestConfig;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
@@ -33,20 +32,28 @@ final class ApplicationFence {
         Topics topics = Topics.createInternal(applicationId);
         try (Log log = KafkaLog.connectForWriting(config, topics)) {
             Set<UUID> sessionIds = new HashSet<>();
-            if (!log.describeTopics(List.of(topics.getControl().topic())).join().topics().isEmpty()) {
+            if (!log.describeTopics(List.of(topics.getControl().topic()))
+                    .join()
+                    .topics()
+                    .isEmpty()) {
                 haltTasks(log, topics, taskCount, config.getApplicationId());
                 ControlView control = new ControlSnapshot(log, topics).getView();
                 for (int partition = 0; partition < taskCount; partition++) {
-                    control.getTask(partition).claims().forEach(claim -> sessionIds.add(claim.value().sessionId()));
+                    control.getTask(partition)
+                            .claims()
+                            .forEach(claim -> sessionIds.add(claim.value().sessionId()));
                 }
             }
             // Claims can have been lost with the control topic.
             ClusterAdmin.getResult(admin.listTransactions().all())
-                    .forEach(listing -> topics.findSessionId(listing.transactionalId()).ifPresent(sessionIds::add));
+                    .forEach(listing ->
+                            topics.findSessionId(listing.transactionalId()).ifPresent(sessionIds::add));
             waitForAll("the fence of a session", sessionIds.stream().map(log::fence));
         } catch (CompletionException e) {
             throw new IllegalStateException(
-                    "Cannot halt and fence application " + applicationId + ", which needs the ACLs of its workers: " + e.getCause(), e);
+                    "Cannot halt and fence application " + applicationId + ", which needs the ACLs of its workers: "
+                            + e.getCause(),
+                    e);
         }
     }
 

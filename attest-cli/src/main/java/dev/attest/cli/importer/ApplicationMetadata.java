@@ -1,8 +1,7 @@
 package dev.attest.cli.importer;
 
-import dev.attest.config.ConfigurationException;
-
 import dev.attest.cli.state.ControlSnapshot;
+import dev.attest.config.ConfigurationException;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
@@ -34,7 +33,8 @@ record ApplicationMetadata(ControlView control) {
     void requireInput(String topic) {
         Agreement agreement = control.getAgreement();
         if (agreement != null && !agreement.getDefinition().isInput(topic)) {
-            throw new ConfigurationException("The application does not read topic " + topic + "; check --input and --application-id");
+            throw new ConfigurationException(
+                    "The application does not read topic " + topic + "; check --input and --application-id");
         }
     }
 

@@ -67,7 +67,8 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
                 : new Backup(
                         partitionCount,
                         positions.values().stream().flatMap(List::stream).collect(Collectors.toSet()),
-                        checksums, fileCount);
+                        checksums,
+                        fileCount);
     }
 
     /** Refuses files that are not one whole backup, as far as its export version shows that. */

@@ -1,23 +1,22 @@
 package dev.attest.cli.importer;
 
-import java.util.Set;
-import java.util.HashSet;
-
 import dev.attest.config.AttestConfig;
-
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.OffsetRange;
 import dev.attest.payments.Payments;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -48,8 +47,13 @@ final class Cutover {
     private boolean isSourceGroup;
     private final Set<String> fencedApplicationIds = new HashSet<>();
 
-    Cutover(AttestConfig config, TaskReports tasks, InputOffsets input, List<SnapshotPosition> positions, PrintWriter output) {
- this.config = config;
+    Cutover(
+            AttestConfig config,
+            TaskReports tasks,
+            InputOffsets input,
+            List<SnapshotPosition> positions,
+            PrintWriter output) {
+        this.config = config;
         session = tasks.session();
         this.tasks = tasks;
         this.input = input;
@@ -61,7 +65,7 @@ final class Cutover {
     }
 
     /** Returns once every task has committed its start offset. */
-    void startTasks() throws IOException, InterruptedException {
+    void startTasks(ReplayCheck replay) throws IOException, InterruptedException {
         properties = tasks.readProperties();
         List<InputProgress> progress = tasks.readProgress();
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
@@ -71,7 +75,7 @@ final class Cutover {
                 .checkCutover(positions, input.description().topicId().toString());
         if (progress.stream().map(this::getState).anyMatch(HandoverState.HELD::equals)) {
             ImportReceipts.requireFinishedImports(properties);
-            requireRepeatedImports();
+            requireRepeatedImports(replay);
         }
         Optional.ofNullable(positions.get(0).content()).ifPresent(this::checkOutput);
         if (!properties.containsKey(RestoreState.IMPORTED)
@@ -199,7 +203,9 @@ final class Cutover {
     /** Returns once every task has committed that it writes the results from its element of {@code offsets} on. */
     void takeOver(long[] offsets) {
         new RestoreState(properties)
-                .findSourceApplication(input.description().topicId().toString(), tasks.readMetadata().describeOutput())
+                .findSourceApplication(
+                        input.description().topicId().toString(),
+                        tasks.readMetadata().describeOutput())
                 .ifPresent(this::fenceApplication);
         sendHandover(offsets, /* isFinal= */ true);
         session.waitForAllTasks();
@@ -218,7 +224,7 @@ final class Cutover {
     }
 
     /** A replay refuses imports, and the results need not show one, so this check precedes the replay. */
-    private void requireRepeatedImports() {
+    private void requireRepeatedImports(ReplayCheck replay) {
         TaskContent first = positions.get(0).content();
         if (!isSourceGroup || first == null || properties.containsKey(RestoreState.IMPORTED_ROWS)) {
             return;
@@ -228,11 +234,16 @@ final class Cutover {
                 input.admin().listConsumerGroupOffsets(first.applicationId()).partitionsToOffsetAndMetadata());
         for (SnapshotPosition position : positions) {
             TaskContent content = position.content();
-            OffsetAndMetadata offset = published.get(new TopicPartition(importTopic, position.partition()));
-            if (content != null && offset != null && offset.offset() > content.importOffset()) {
-                throw new ConfigurationException("Application " + first.applicationId() + " has read topic " + importTopic
-                        + " since the backup. Repeat its imports since then. If it had none, pass a copy of "
-                        + SnapshotPosition.FILE_NAME + " with only its first four columns");
+            TopicPartition partition = new TopicPartition(importTopic, position.partition());
+            OffsetAndMetadata offset = published.get(partition);
+            if (content != null
+                    && offset != null
+                    && offset.offset() > content.importOffset()
+                    && replay.mayHaveRows(partition, new OffsetRange(content.importOffset(), offset.offset()))) {
+                throw new ConfigurationException(
+                        "Application " + first.applicationId() + " has read topic " + importTopic
+                                + " since the backup. Repeat its imports since then. If it had none, pass a copy of "
+                                + SnapshotPosition.FILE_NAME + " with only its first four columns");
             }
         }
     }

@@ -143,11 +143,12 @@ public final class CutoverCommand implements Callable<Integer> {
         try (ReplayCheck replay = new ReplayCheck(connection, input);
                 ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
-            Cutover cutover = new Cutover(config, new TaskReports(session, changelog, applicationId), input, positions, output);
+            Cutover cutover =
+                    new Cutover(config, new TaskReports(session, changelog, applicationId), input, positions, output);
             if (groupId != null) {
                 cutover.checkGroup(groupId);
             }
-            cutover.startTasks();
+            cutover.startTasks(replay);
             cutover.takeOver(
                     groupId == null || fence == null
                             ? cutover.getStartOffsets()

@@ -203,7 +203,8 @@ public final class ExportCommand implements Callable<Integer> {
                         ids.getRowCount(),
                         ids.computeChecksum(),
                         totals.getRowCount(),
-                        totals.computeChecksum(), evidence.getImportOffset(progress)));
+                        totals.computeChecksum(),
+                        evidence.getImportOffset(progress)));
     }
 
     private static void writeTotal(ExportFile file, MerchantTotal row, RestoredTotal restored) {

@@ -1,7 +1,6 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,8 @@ final class ImportReceipts {
 
     static void requireFinishedImports(Map<String, String> properties) {
         List<String> names = properties.entrySet().stream()
-                .filter(property -> property.getKey().startsWith(PREFIX) && !property.getValue().equals(FINISHED))
+                .filter(property -> property.getKey().startsWith(PREFIX)
+                        && !property.getValue().equals(FINISHED))
                 .map(Map.Entry::getValue)
                 .sorted()
                 .toList();

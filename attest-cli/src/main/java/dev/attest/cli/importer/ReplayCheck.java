@@ -4,6 +4,8 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.KafkaScope;
+import dev.attest.log.OffsetRange;
+import dev.attest.payments.ImportContent;
 import dev.attest.runtime.Stall;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -83,6 +85,25 @@ final class ReplayCheck implements AutoCloseable {
             }
         }
         return unread.isEmpty() ? 0 : lag;
+    }
+
+    /** Returns whether {@code range} of an import topic has rows, or has records that are deleted. */
+    boolean mayHaveRows(TopicPartition partition, OffsetRange range) {
+        if (consumer.partitionsFor(partition.topic()).size() <= partition.partition()
+                || consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L) > range.start()
+                || consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L) < range.end()) {
+            return true;
+        }
+        consumer.assign(List.of(partition));
+        consumer.seek(partition, range.start());
+        while (consumer.position(partition) < range.end()) {
+            for (var record : consumer.poll(Duration.ofSeconds(1))) {
+                if (record.offset() < range.end() && record.value() != null && ImportContent.hasRows(record.value())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Throws if a replayed total differs from the results that the exported application has written to {@code outputTopic}. */

@@ -1,16 +1,15 @@
 package dev.attest.cli.importer;
 
-import java.util.stream.Stream;
-import dev.attest.store.InputProgress;
-
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.payments.ImportBatch;
+import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 
 /** The steps that an import adds for a {@link Backup}. */

@@ -1,12 +1,11 @@
 package dev.attest.cli.importer;
 
-import java.util.Optional;
-
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;

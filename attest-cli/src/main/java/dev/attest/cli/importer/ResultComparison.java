@@ -1,8 +1,5 @@
 package dev.attest.cli.importer;
 
-import dev.attest.payments.PaymentResults;
-import dev.attest.payments.RestoredTotal;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
@@ -10,6 +7,8 @@ import dev.attest.cli.JobOptions;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.OffsetRange;
 import dev.attest.payments.MerchantTotal;
+import dev.attest.payments.PaymentResults;
+import dev.attest.payments.RestoredTotal;
 import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
@@ -80,13 +79,14 @@ final class ResultComparison {
                     partition,
                     new OffsetRange(
                             position.nextOffset(), state.getInputOffsets().getOrDefault(inputTopic, 0L)));
-            MerchantTotal.scanTotals(state)
-                    .forEach(row -> {
- TotalKey key = new TotalKey(partition, row.merchant(), row.currency());
- actual.put(key, row.total());
- Total earlier = RestoredTotal.computeTotalWithoutImports(state, row);
- if (!earlier.equals(row.total())) { withoutImports.put(key, earlier); }
-});
+            MerchantTotal.scanTotals(state).forEach(row -> {
+                TotalKey key = new TotalKey(partition, row.merchant(), row.currency());
+                actual.put(key, row.total());
+                Total earlier = RestoredTotal.computeTotalWithoutImports(state, row);
+                if (!earlier.equals(row.total())) {
+                    withoutImports.put(key, earlier);
+                }
+            });
         }
         // The payment that set a task's stream time precedes its position.
         long startTimeMs = positions.stream()
@@ -126,9 +126,13 @@ final class ResultComparison {
         Matcher rejection = PaymentResults.RESULT_PATTERN.matcher(value);
         if (rejection.matches()
                 && rejection.group("removed") != null
-                && isReplayed(replayedRanges, Integer.parseInt(rejection.group("partition")), Long.parseLong(rejection.group("offset")))) {
+                && isReplayed(
+                        replayedRanges,
+                        Integer.parseInt(rejection.group("partition")),
+                        Long.parseLong(rejection.group("offset")))) {
             throw new IllegalStateException("An operator removed the payment at offset " + rejection.group("offset")
-                    + " of partition " + rejection.group("partition") + ", but the replay has processed it. Restore a later backup."
+                    + " of partition " + rejection.group("partition")
+                    + ", but the replay has processed it. Restore a later backup."
                     + " To accept the difference, repeat this command without --start-from-group");
         }
     }

@@ -21,7 +21,7 @@ record TaskContent(
         String idsChecksum,
         long totalCount,
         String totalsChecksum,
- long importOffset) {
+        long importOffset) {
     static final List<String> COLUMNS = List.of(
             "application_id",
             "partition_count",
@@ -31,7 +31,7 @@ record TaskContent(
             "ids_sha256",
             "total_count",
             "totals_sha256",
- "import_offset");
+            "import_offset");
 
     static TaskContent fromRow(NamedCsvRecord row) {
         Iterator<String> values = COLUMNS.stream().map(row::getField).iterator();
@@ -44,11 +44,19 @@ record TaskContent(
                 values.next(),
                 Long.parseLong(values.next()),
                 values.next(),
- Long.parseLong(values.next()));
+                Long.parseLong(values.next()));
     }
 
     Stream<Object> streamValues() {
         return Stream.of(
-                applicationId, partitionCount, windowSeconds, output, idCount, idsChecksum, totalCount, totalsChecksum, importOffset);
+                applicationId,
+                partitionCount,
+                windowSeconds,
+                output,
+                idCount,
+                idsChecksum,
+                totalCount,
+                totalsChecksum,
+                importOffset);
     }
 }

@@ -93,13 +93,18 @@ class RestoreGuardIT {
             List<Path> files = source.exportState().listFiles("");
 
             assertThat(source.getJob()
-                            .runCommand("import", "--input=own-output", "--progress-directory=" + directory,
-                                    files.get(0).toString(), files.get(1).toString())
+                            .runCommand(
+                                    "import",
+                                    "--input=own-output",
+                                    "--progress-directory=" + directory,
+                                    files.get(0).toString(),
+                                    files.get(1).toString())
                             .requireExitCode(2))
                     .contains("does not read topic own-output");
 
             source.stopWorker();
-            ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of("own-input")).all());
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("own-input")).all());
             cluster.createTopic("own-input", 1);
             source.runRecover("repin");
             source.runRecover("resume");

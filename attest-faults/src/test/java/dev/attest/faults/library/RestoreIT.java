@@ -164,7 +164,7 @@ class RestoreIT {
             await().atMost(MigratingApplication.TIMEOUT)
                     .until(() -> application.readWorkerLog().contains("HALT"));
 
-            application.runRecover("skip", "--partition=" + wrongPartition, "--topic=skipped-import", "--offset=1");
+            application.runRecover("skip", "--partition=" + wrongPartition, "--topic=skipped-import", "--offset=2");
 
             assertThat(result.join().requireExitCode(1)).contains("an operator removed the batch");
         }
@@ -180,6 +180,7 @@ class RestoreIT {
             source.importTotals("m,EUR,1000,1").requireExitCode(0);
             source.sendPayment(null, "m", "later", 1);
             target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.importTotals("other,EUR,1000,1").requireExitCode(0);
             source.waitForPublishedOffset(2);
             source.stopWorker();
 

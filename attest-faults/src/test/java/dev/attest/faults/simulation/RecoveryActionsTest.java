@@ -1,8 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.recovery.CopyAudit;
-import dev.attest.recovery.ChangelogSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -13,6 +10,8 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.Identities;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Topics;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.CopyAudit;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -332,8 +331,10 @@ class RecoveryActionsTest extends RecoveryTestBase {
         TaskInspector inspector = new TaskInspector(process.getFileSystem(), StateDisk.DIRECTORY);
 
         try (var source = new ChangelogSource(process.connect(), process.getApplicationId(), process::getScheduling)) {
-            assertThat(CopyAudit.auditCopy(inspector, source, 0, false).reason()).endsWith("is the last one");
-            assertThat(CopyAudit.auditAfterMarkers(inspector, source, 0, false).reason()).endsWith("1 commit(s) behind");
+            assertThat(CopyAudit.auditCopy(inspector, source, 0, false).reason())
+                    .endsWith("is the last one");
+            assertThat(CopyAudit.auditAfterMarkers(inspector, source, 0, false).reason())
+                    .endsWith("1 commit(s) behind");
         }
     }
 }

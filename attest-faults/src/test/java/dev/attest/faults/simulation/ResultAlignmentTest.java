@@ -8,6 +8,7 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.ProducerRecords;
 import dev.attest.payments.ImportBatch;
@@ -255,7 +256,7 @@ class ResultAlignmentTest extends RecoveryTestBase {
                 .append(new ControlRecord.Identity(pinned.clusterId(), pinned.topics(), stores));
         assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
 
-        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("has grown");
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("window of store");
     }
 
     @Test
@@ -273,15 +274,72 @@ class ResultAlignmentTest extends RecoveryTestBase {
         LongConsumer move = offset -> runAction(log ->
                 MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), offset), false, ResultPolicy.EXACT));
 
-        for (long offset : new long[] {1, 2, 5, 8}) {
+        for (long offset : new long[] {0, 1, 2, 4, 5, 8}) {
             assertThatThrownBy(() -> move.accept(offset), "offset %d", offset)
                     .hasMessageContaining("skip or repeat imported rows");
         }
+        // The opening marker of the second import could also be the processed one.
+        environment.getPartition(getImportTopic(), 0).loseTail(3);
         move.accept(3);
         runAction(RecoveryTestBase::setCopiesAside);
         runAction(moveInput(readTopic(OUTPUT).size()));
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
+    }
+
+    @Test
+    void resultsOfAFormerInputDoNotBlockALaterReseed() {
+        recreateTopic(input);
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::resumeTask);
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
+        recreateTopic(getChangelog());
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    @KnownBug("the total after the replay")
+    void importDuringTheReplayChangesNoDecidedPayment() {
+        var results = readTopic(OUTPUT);
+        int index = IntStream.range(0, results.size())
+                .filter(candidate ->
+                        new String(results.get(candidate).value(), StandardCharsets.UTF_8).contains("\"accepted\""))
+                .max()
+                .orElseThrow();
+        var payment = readTopic(input).get(index);
+        long streamTimeMs = readDiskCommit().progress().streamTimeMs();
+        loseCommits(50);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        ImportBatch batch = new ImportBatch();
+        batch.addId(
+                payment.key(),
+                PaymentResults.parsePaymentId(payment.value()).getBytes(StandardCharsets.UTF_8),
+                streamTimeMs);
+        appendImport(ImportMarker.createOpening(1, streamTimeMs).encodeKey(), new ImportBatch());
+        appendImport(null, batch);
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        input, 0, streamTimeMs, payment.key(), payment.value(), payment.headers()));
+        machine.setEnabled(true);
+        runFor(30_000);
+
+        assertThat(parseTotal(readTopic(OUTPUT).get(results.size())))
+                .as("the total after the replay")
+                .isEqualTo(parseTotal(results.get(index)));
+    }
+
+    private static String parseTotal(ConsumerRecord<byte[], byte[]> result) {
+        return new String(result.value(), StandardCharsets.UTF_8).replaceAll(".*(\"total_minor.*),\"partition.*", "$1");
     }
 
     private void appendImportOfThreeBatches() {
