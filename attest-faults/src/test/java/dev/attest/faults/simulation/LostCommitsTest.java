@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlReader;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
@@ -76,6 +77,19 @@ class LostCommitsTest extends RecoveryTestBase {
 
         assertThat(predictHalt()).contains(OUTPUT_REASON);
         assertHalts(OUTPUT_REASON);
+    }
+
+    /** No fence ends this transaction, like one that its coordinator has completed and whose marker is lost. */
+    @Test
+    @KnownBug("halted copies")
+    void hangingTransactionInTheChangelogHaltsTheTask() {
+        environment
+                .cluster()
+                .beginTransaction()
+                .append(new ProducerRecord<>(getChangelog().getName().topic(), 0, null, null));
+
+        assertThat(countResultsOfOneMoreInput()).isZero();
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).as("halted copies").isOne();
     }
 
     @Test
