@@ -1,19 +1,26 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
+
+import dev.attest.store.table.SeededHash;
+
 /**
  * Maps each key to its latest version, by linear probing. A slot is 32 bits of the key's hash and the address relative to
- * {@code base}. Slots below the log's head are dead, so eviction does not touch the index.
+ * {@code base}. Slots below the log's head are dead, so eviction does not touch the index. A key whose tag many others
+ * have gets its tag from {@link SeededHash} instead.
  */
 final class VersionIndex {
     private static final int MIN_SLOT_COUNT = 16;
     private static final long ADDRESS_MASK = 0xFFFFFFFFL;
     private static final long DEAD_ADDRESS = 1;
+    private static final int MAX_EQUAL_TAG_COUNT = 8;
 
     private final VersionLog log;
     private final long multiplier;
     private long[] slots = new long[MIN_SLOT_COUNT];
     private int usedCount;
     private long base;
+    private boolean hasSeededTags;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
     private long loadedSum;
@@ -29,7 +36,13 @@ final class VersionIndex {
 
     /** Returns the latest version of the key that is in memory, or {@link VersionLog#NONE}. */
     long findVersion(byte[] array, int start, int length, long keyHash) {
-        long tag = computeTag(keyHash);
+        long address = findTaggedVersion(array, start, length, keyHash, computeTag(keyHash));
+        return address != VersionLog.NONE || !hasSeededTags
+                ? address
+                : findTaggedVersion(array, start, length, keyHash, computeTag(SeededHash.hashBytes(array, start, length)));
+    }
+
+    private long findTaggedVersion(byte[] array, int start, int length, long keyHash, long tag) {
         for (int index = computeFirstIndex(tag); slots[index] != 0; index = computeNextIndex(index)) {
             long address = base + (slots[index] ^ tag);
             if ((slots[index] & ~ADDRESS_MASK) == tag
@@ -82,19 +95,38 @@ final class VersionIndex {
         if (next - base > ADDRESS_MASK || (current == VersionLog.NONE && usedCount >= slots.length / 4 * 3)) {
             rebuildSlots();
         }
-        long tag = computeTag(keyHash);
+        if (!replaceTaggedVersion(computeTag(keyHash), current, next, MAX_EQUAL_TAG_COUNT)) {
+            hasSeededTags = true;
+            long address = current == VersionLog.NONE ? next : current;
+            long tag = computeTag(SeededHash.hashBytes(log.getSegment(address), log.getKeyStart(address), log.getKeyLength(address)));
+            if (!replaceTaggedVersion(tag, current, next, Integer.MAX_VALUE)) {
+                throw new CorruptionException("the index has no slot for the version at address " + current);
+            }
+        }
+    }
+
+    /** Returns false if {@code current} has another tag, or if a new key meets {@code maxEqualCount} slots with {@code tag}. */
+    private boolean replaceTaggedVersion(long tag, long current, long next, int maxEqualCount) {
         int index = computeFirstIndex(tag);
         if (current == VersionLog.NONE) {
+            int equalCount = 0;
             while (isLive(slots[index])) {
+                if ((slots[index] & ~ADDRESS_MASK) == tag && ++equalCount == maxEqualCount) {
+                    return false;
+                }
                 index = computeNextIndex(index);
             }
             usedCount += slots[index] == 0 ? 1 : 0;
         } else {
             while (slots[index] != (tag | (current - base))) {
+                if (slots[index] == 0) {
+                    return false;
+                }
                 index = computeNextIndex(index);
             }
         }
         slots[index] = tag | Math.max(DEAD_ADDRESS, next - base);
+        return true;
     }
 
     /** Drops the dead slots, and leaves the table at most half full. */

@@ -1,5 +1,7 @@
 package dev.attest.store.set;
 
+import dev.attest.store.table.SeededHash;
+
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;

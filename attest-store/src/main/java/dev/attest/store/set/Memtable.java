@@ -1,5 +1,7 @@
 package dev.attest.store.set;
 
+import dev.attest.store.table.SeededHash;
+
 /**
  * Committed entries that await a flush, the two uncommitted layers above them, and one hash index of each pair's newest
  * entry. The index addresses the three logs as if they were concatenated. Applying the sealed layer's section appends the

@@ -1,5 +1,7 @@
 package dev.attest.store.set;
 
+import dev.attest.store.table.SeededHash;
+
 import java.util.Arrays;
 import java.util.function.Supplier;
 
