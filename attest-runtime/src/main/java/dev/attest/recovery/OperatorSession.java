@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.time.Duration;
+
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.Tear;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds a halted task by the workers' own protocol (claim, fence, barrier), so that the operator can commit for it. */
 final class OperatorSession implements AutoCloseable {
+    /** The default of the brokers' {@code transaction.max.timeout.ms}. One commit can hold a task's whole state. */
+    private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(15);
+
     private final DamagedLog log;
     private final TopicPartition changelog;
     private final Session session;
@@ -165,8 +170,8 @@ final class OperatorSession implements AutoCloseable {
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
         try {
-            long[] offsets = log.waitForResult(
-                    "a commit to " + changelog,
+            long[] offsets = log.getEnvironment().getScheduling().waitForResult(
+                    "a commit to " + changelog, COMMIT_TIMEOUT,
                     session.commit(
                             List.of(),
                             records.stream()

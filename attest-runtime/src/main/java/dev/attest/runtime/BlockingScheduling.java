@@ -27,11 +27,15 @@ public final class BlockingScheduling implements Scheduling {
 
     /** Polls {@code condition} until it holds, or throws {@link IllegalStateException} after two minutes. */
     public void waitUntil(String description, BooleanSupplier condition) {
-        long deadlineMs = getNowMs() + TIMEOUT.toMillis();
+        waitUntil(description, TIMEOUT, condition);
+    }
+
+    private void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
+        long deadlineMs = getNowMs() + timeout.toMillis();
         while (!condition.getAsBoolean()) {
             if (getNowMs() > deadlineMs) {
                 throw new IllegalStateException(
-                        "timed out after " + TIMEOUT.toSeconds() + " s waiting for " + description);
+                        "timed out after " + timeout.toSeconds() + " s waiting for " + description);
             }
             pause.run();
         }
@@ -39,7 +43,12 @@ public final class BlockingScheduling implements Scheduling {
 
     /** Returns the result of {@code future}, within the timeout of {@link #waitUntil}. */
     public <T> T waitForResult(String description, CompletableFuture<T> future) {
-        waitUntil(description, watch(future)::isDone);
+        return waitForResult(description, TIMEOUT, future);
+    }
+
+    /** Returns the result of {@code future}, or throws {@link IllegalStateException} after {@code timeout}. */
+    public <T> T waitForResult(String description, Duration timeout, CompletableFuture<T> future) {
+        waitUntil(description, timeout, watch(future)::isDone);
         return future.join();
     }
 
