@@ -111,20 +111,25 @@ final class InputRunner<K, V> {
      * @throws ProcessingException if the record has failed and stays first; it then has had no effect
      */
     boolean processFirst() {
+        return attemptFirst(/* isRetry= */ false);
+    }
+
+    private boolean attemptFirst(boolean isRetry) {
         Processor<K, V> current = getProcessor();
         if (prepared.isEmpty()) {
             prefetchGroup(current, deserializeGroup());
         }
         Object outcome = prepared.removeFirst();
+        Throwable failure = null;
         if (outcome instanceof InputRecord<?, ?> record) {
-            Throwable failure = callProcessor(current, record);
-            if (failure != null) {
-                handleFailure(failure);
-            }
+            failure = callProcessor(current, record);
         } else if (outcome instanceof Removal removal) {
             applyRemoval(removal);
         } else {
-            handleFailure((Throwable) outcome);
+            failure = (Throwable) outcome;
+        }
+        if (failure != null && !handleFailure(failure, isRetry)) {
+            return attemptFirst(/* isRetry= */ true);
         }
         scope.getTransaction().commit();
         queue.removeFirst();
@@ -280,17 +285,27 @@ final class InputRunner<K, V> {
         return failure;
     }
 
-    private void handleFailure(Throwable cause) {
+    /** Returns false if the record needs a retry before it may be dead-lettered. */
+    private boolean handleFailure(Throwable cause, boolean isRetry) {
         RecordId record = new RecordId(topic, scope.getPartition(), queue.getFirstOffset());
         String defect = queue.getRecords().getDefect();
         if (defect != null && callReject(defect)) {
             scope.getFailurePolicy().onRemoved(new Removal(record, Outcome.REJECTED, defect));
         } else if (deadLetters != null && scope.getFailurePolicy().isPermanent(record, cause)) {
+            if (!isRetry && scope.getFailurePolicy().needsRetry(record)) {
+                ProcessingException failure = prepareRetry(record, cause);
+                if (scope.getAccess().isOverdue()) {
+                    // A second slow call in this step could exceed the progress timeout.
+                    throw failure;
+                }
+                return false;
+            }
             beginRemoval();
             finishRemoval(new Removal(record, Outcome.DEAD_LETTERED, ProcessingException.describeCause(cause)));
         } else {
             throw prepareRetry(record, cause);
         }
+        return true;
     }
 
     private void applyRemoval(Removal removal) {

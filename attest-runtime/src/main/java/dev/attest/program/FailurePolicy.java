@@ -36,6 +36,11 @@ public interface FailurePolicy {
         return true;
     }
 
+    /** Returns whether {@code record}, whose failure is permanent, has yet to be retried. */
+    default boolean needsRetry(RecordId record) {
+        return false;
+    }
+
     /** Called when the removal is staged, so again if it does not commit. */
     default void onRemoved(Removal removal) {}
 }

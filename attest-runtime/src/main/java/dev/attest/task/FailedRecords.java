@@ -217,6 +217,11 @@ final class FailedRecords implements FailurePolicy {
     }
 
     @Override
+    public boolean needsRetry(RecordId record) {
+        return !isFailing(record);
+    }
+
+    @Override
     public void onRemoved(Removal removed) {
         if (removed.equals(removal)) {
             isRemovalUncommitted = true;

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The signatures of the failures that one task has dead-lettered in the last minute. Their records are not retried. */
+/** The signatures of the failures that one task has dead-lettered in the last minute. Their records get one retry. */
 final class FailureSignatures {
     static final String ATTRIBUTE_NAME = "failure-signatures";
     private static final String VERSION_PREFIX = "1;";

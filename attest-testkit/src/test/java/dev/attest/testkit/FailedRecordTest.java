@@ -115,7 +115,24 @@ class FailedRecordTest {
     }
 
     @Test
-    void nextOwnerDoesNotRetryAFailureThatWasJustDeadLettered() {
+    void recordThatFailsOnceAfterADeadLetterWithTheSameCallStackIsRetried() {
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(INPUT, task -> record -> {
+                    task.getOutput(OUTPUT).emit(record.getKey(), record.getValue());
+                    if (record.requireKey().equals("invalid") || attemptCount.incrementAndGet() == 1) {
+                        throw new IllegalStateException("injected");
+                    }
+                })
+                .build());
+        driver.send(INPUT, "invalid", "1", 0);
+        driver.send(INPUT, "valid", "2", 0);
+
+        assertThat(driver.readOutput(DEAD_LETTERS)).map(InputRecord::getKey).containsExactly("invalid");
+        assertThat(readLines(driver)).containsExactly("valid=2@0");
+    }
+
+    @Test
+    void nextOwnerRetriesAFailureThatWasJustDeadLetteredOnlyOnce() {
         TestDriver driver = sendBadRecords(task -> {
             attemptCount.incrementAndGet();
             throw new IllegalArgumentException("injected");
@@ -125,7 +142,7 @@ class FailedRecordTest {
         attemptCount.set(0);
         driver.send(INPUT, "e", "bad", 0);
         assertThat(driver.readOutput(DEAD_LETTERS)).map(InputRecord::getKey).containsExactly("e");
-        assertThat(attemptCount).hasValue(1);
+        assertThat(attemptCount).hasValue(2);
     }
 
     @ParameterizedTest
