@@ -30,4 +30,4 @@ With random IDs, `bench store` took 754 to 933 ns per event before and 760 to 83
 ## What remains
 
 - A crafted ID passes the filters, so it costs about 10 block reads in each run.
-- A key-value store's index multiplies an unseeded 64-bit hash by a secret number. Keys that collide in all 64 bits would still share a probe sequence, up to the size of the cache. That was not measured.
+- A key-value store's index had [the same fault](colliding-keys.md).
