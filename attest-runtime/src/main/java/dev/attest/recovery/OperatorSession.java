@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import java.time.Duration;
-
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.Tear;
@@ -30,6 +28,7 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -170,14 +169,17 @@ final class OperatorSession implements AutoCloseable {
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
         try {
-            long[] offsets = log.getEnvironment().getScheduling().waitForResult(
-                    "a commit to " + changelog, COMMIT_TIMEOUT,
-                    session.commit(
-                            List.of(),
-                            records.stream()
-                                    .flatMap(record ->
-                                            Participant.encodeRecord(record, changelog, maxPartBytes).stream())
-                                    .toList()));
+            long[] offsets = log.getEnvironment()
+                    .getScheduling()
+                    .waitForResult(
+                            "a commit to " + changelog,
+                            COMMIT_TIMEOUT,
+                            session.commit(
+                                    List.of(),
+                                    records.stream()
+                                            .flatMap(record ->
+                                                    Participant.encodeRecord(record, changelog, maxPartBytes).stream())
+                                            .toList()));
             // The next command must see it, although its marker follows the confirmation.
             log.findLastCommit(changelog.partition(), offsets[offsets.length - 1] + 1);
         } catch (RuntimeException e) {

@@ -1,7 +1,6 @@
 package dev.attest.store.kv;
 
 import dev.attest.store.CorruptionException;
-
 import dev.attest.store.table.SeededHash;
 
 /**
@@ -39,7 +38,8 @@ final class VersionIndex {
         long address = findTaggedVersion(array, start, length, keyHash, computeTag(keyHash));
         return address != VersionLog.NONE || !hasSeededTags
                 ? address
-                : findTaggedVersion(array, start, length, keyHash, computeTag(SeededHash.hashBytes(array, start, length)));
+                : findTaggedVersion(
+                        array, start, length, keyHash, computeTag(SeededHash.hashBytes(array, start, length)));
     }
 
     private long findTaggedVersion(byte[] array, int start, int length, long keyHash, long tag) {
@@ -98,7 +98,8 @@ final class VersionIndex {
         if (!replaceTaggedVersion(computeTag(keyHash), current, next, MAX_EQUAL_TAG_COUNT)) {
             hasSeededTags = true;
             long address = current == VersionLog.NONE ? next : current;
-            long tag = computeTag(SeededHash.hashBytes(log.getSegment(address), log.getKeyStart(address), log.getKeyLength(address)));
+            long tag = computeTag(
+                    SeededHash.hashBytes(log.getSegment(address), log.getKeyStart(address), log.getKeyLength(address)));
             if (!replaceTaggedVersion(tag, current, next, Integer.MAX_VALUE)) {
                 throw new CorruptionException("the index has no slot for the version at address " + current);
             }

@@ -1,10 +1,9 @@
 package dev.attest.store.set;
 
-import dev.attest.store.table.SeededHash;
-
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.table.SeededHash;
 import dev.attest.store.table.SharedKeys;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;

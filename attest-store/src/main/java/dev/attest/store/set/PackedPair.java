@@ -1,7 +1,6 @@
 package dev.attest.store.set;
 
 import dev.attest.store.table.SeededHash;
-
 import java.util.Arrays;
 import java.util.function.Supplier;
 

@@ -1,12 +1,11 @@
 package dev.attest.store.kv;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
 
 class VersionIndexTest {
@@ -59,7 +58,10 @@ class VersionIndexTest {
 
     /** XXH3 multiplies bytes 8 to 15 of such a key by 0, because its first 8 bytes equal those of the default secret. */
     private static byte[] createCollidingKey(int keyIndex) {
-        return ByteBuffer.allocate(32).putLong(0xB8FE6C3923A44BBEL).putLong(keyIndex).array();
+        return ByteBuffer.allocate(32)
+                .putLong(0xB8FE6C3923A44BBEL)
+                .putLong(keyIndex)
+                .array();
     }
 
     private static int findMaxClusterLength(VersionIndex index) throws ReflectiveOperationException {
