@@ -98,8 +98,8 @@ final class VersionIndex {
         if (!replaceTaggedVersion(computeTag(keyHash), current, next, MAX_EQUAL_TAG_COUNT)) {
             hasSeededTags = true;
             long address = current == VersionLog.NONE ? next : current;
-            long tag = computeTag(
-                    SeededHash.hashBytes(log.getSegment(address), log.getKeyStart(address), log.getKeyLength(address)));
+            long tag = computeTag(SeededHash.hashBytes(
+                    log.getSegment(address), VersionLog.getKeyStart(address), log.getKeyLength(address)));
             if (!replaceTaggedVersion(tag, current, next, Integer.MAX_VALUE)) {
                 throw new CorruptionException("the index has no slot for the version at address " + current);
             }
