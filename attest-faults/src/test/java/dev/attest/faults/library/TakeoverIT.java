@@ -90,7 +90,8 @@ class TakeoverIT {
         try (var application = new MigratingApplication(cluster, directory, "repeated", "repeated", 2)) {
             List<String> command =
                     prepareCutover(application, "merchant_id,currency,total_minor,payment_count\nm,EUR,100,1");
-            assertThat(readFirstAdvice(application, command, Map.of())).contains("Stop the old system now");
+            assertThat(readAdvice(application, command, Map.of(), "Stop the old system now"))
+                    .contains("Stop the old system now");
             assertThat(application.importTotals("m,EUR,200,2").requireExitCode(2))
                     .contains("has begun to replay");
 
@@ -112,10 +113,11 @@ class TakeoverIT {
             int wrongPartition = 1 - selectPartition();
             application.sendPayment(wrongPartition, "m", "misrouted", 1);
 
-            assertThat(readFirstAdvice(
+            assertThat(readAdvice(
                             application,
                             command,
-                            Map.of(new TopicPartition("halted-input", wrongPartition), new OffsetAndMetadata(1))))
+                            Map.of(new TopicPartition("halted-input", wrongPartition), new OffsetAndMetadata(1)),
+                            "Keep the old system running: task " + wrongPartition))
                     .contains("Keep the old system running: task " + wrongPartition)
                     .doesNotContain("Stop the old system now");
         }
@@ -171,10 +173,11 @@ class TakeoverIT {
     }
 
     /** Runs {@code command} beside a member of the old group, until it says whether to stop that. Then ends both. */
-    private static String readFirstAdvice(
+    private static String readAdvice(
             MigratingApplication application,
             List<String> command,
-            Map<TopicPartition, OffsetAndMetadata> laterOffsets) {
+            Map<TopicPartition, OffsetAndMetadata> laterOffsets,
+            String expectedAdvice) {
         PaymentsJob job = application.getJob();
         try (var old = GroupStartIT.createConsumer(cluster, "old-" + job.getApplicationId(), "classic")) {
             GroupStartIT.joinGroup(old, job);
@@ -183,7 +186,9 @@ class TakeoverIT {
             old.commitSync(laterOffsets);
             try (ChildProcess cutover = cluster.startProcess(job.getApplicationId() + "-cutover", command, Map.of())) {
                 await().atMost(MigratingApplication.TIMEOUT)
-                        .until(() -> !cutover.isAlive() || cutover.readLog().contains("the old system"));
+                        .until(() -> !cutover.isAlive()
+                                || cutover.readLog().contains(expectedAdvice)
+                                || cutover.readLog().contains("Stop the old system"));
                 return cutover.readLog();
             }
         }
