@@ -182,7 +182,7 @@ final class Cutover {
                     long[] finalOffsets = checkGroupOffsets(groupId, committed.get());
                     requireNoOverlap(groupId, finalOffsets);
                     if (isSourceGroup && !hasTakenOver) {
-                        replay.compareResults(tasks, positions, outputTopic, output);
+                        replay.compareResults(tasks, positions, outputTopic, finalOffsets, output);
                     }
                     return finalOffsets;
                 }

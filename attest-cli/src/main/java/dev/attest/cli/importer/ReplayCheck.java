@@ -106,11 +106,16 @@ final class ReplayCheck implements AutoCloseable {
         return false;
     }
 
-    /** Throws if a replayed total differs from the results that the exported application has written to {@code outputTopic}. */
-    void compareResults(TaskReports tasks, List<SnapshotPosition> positions, String outputTopic, PrintWriter output) {
+    /**
+     * Throws if a replayed total differs from the results that the exported application has written to {@code outputTopic}.
+     * Then raises {@code finalOffsets} past those results, which its consumer group can trail.
+     */
+    void compareResults(TaskReports tasks, List<SnapshotPosition> positions, String outputTopic, long[] finalOffsets, PrintWriter output) {
         output.println("Comparing the replayed totals with the results in topic " + outputTopic);
         try {
-            new ResultComparison(consumer, tasks, input.description().name()).compareTasks(positions, outputTopic);
+            var comparison = new ResultComparison(consumer, tasks, input.description().name());
+comparison.compareTasks(positions, outputTopic);
+comparison.advanceOffsets(finalOffsets);
         } catch (AuthorizationException e) {
             throw new ConfigurationException("The comparison needs the ACL Read on topic " + outputTopic, e);
         }

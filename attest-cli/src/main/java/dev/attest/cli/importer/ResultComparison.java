@@ -1,5 +1,8 @@
 package dev.attest.cli.importer;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
@@ -36,12 +39,16 @@ final class ResultComparison {
     private static final Pattern RESULT = Pattern.compile("\"currency\":\"([A-Z]{3})\",\"total_minor\":(-?\\d+),"
             + "\"payment_count\":(\\d+),\"partition\":(\\d+),\"offset\":(\\d+)}$");
 
+    private record LastResult(long inputOffset, ConsumerRecord<byte[], byte[]> record) {}
+
     private record TotalKey(int partition, String merchant, String currency) {}
 
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final ChangelogSource changelog;
     private final ApplicationProgram program;
     private final String inputTopic;
+    /** By task, the result with the highest input offset. */
+    private final Map<Integer, LastResult> lastResults = new HashMap<>();
 
     ResultComparison(KafkaConsumer<byte[], byte[]> consumer, TaskReports tasks, String inputTopic) {
         this.consumer = consumer;
@@ -61,6 +68,36 @@ final class ResultComparison {
         } else {
             compareTotals(positions, outputs);
         }
+    }
+
+    /** Raises each of {@code offsets} past its task's last result, if the input has that result's record. Compare the tasks first. */
+    void advanceOffsets(long[] offsets) {
+        lastResults.forEach((partition, last) -> {
+            if (partition < offsets.length && last.inputOffset() >= offsets[partition] && hasInputOf(partition, last)) {
+                offsets[partition] = last.inputOffset() + 1;
+            }
+        });
+    }
+
+    /** The output can also hold the results of a former input topic. */
+    private boolean hasInputOf(int partition, LastResult last) {
+        TopicPartition input = new TopicPartition(inputTopic, partition);
+        Matcher result = PaymentResults.RESULT_PATTERN.matcher(new String(last.record().value(), UTF_8));
+        AtomicBoolean isMatch = new AtomicBoolean();
+        consumer.assign(List.of(input));
+        readRange(input, last.inputOffset(), last.inputOffset() + 1, record -> {
+            if (record.offset() == last.inputOffset()) {
+                isMatch.set(result.matches()
+                        && record.timestamp() == last.record().timestamp()
+                        && Arrays.equals(record.key(), last.record().key())
+                        && Objects.equals(result.group("id"), record.value() == null ? null : PaymentResults.parsePaymentId(record.value())));
+            }
+        });
+        return isMatch.get();
+    }
+
+    private void updateLastResult(int partition, long inputOffset, ConsumerRecord<byte[], byte[]> record) {
+        lastResults.merge(partition, new LastResult(inputOffset, record), (current, next) -> next.inputOffset() >= current.inputOffset() ? next : current);
     }
 
     private void compareTotals(List<SnapshotPosition> positions, List<TopicPartition> outputs) {
@@ -108,15 +145,17 @@ final class ResultComparison {
         });
     }
 
-    private static void addResult(
+    private void addResult(
             ConsumerRecord<byte[], byte[]> record,
             Map<Integer, OffsetRange> replayedRanges,
             Map<TotalKey, Total> totals) {
-        String value = record.key() == null || record.value() == null ? "" : new String(record.value(), UTF_8);
+        String value = record.value() == null ? "" : new String(record.value(), UTF_8);
         Matcher result = RESULT.matcher(value);
-        if (result.find()) {
+        if (record.key() != null && result.find()) {
             int partition = Integer.parseInt(result.group(4));
-            if (isReplayed(replayedRanges, partition, Long.parseLong(result.group(5)))) {
+            long offset = Long.parseLong(result.group(5));
+            updateLastResult(partition, offset, record);
+            if (isReplayed(replayedRanges, partition, offset)) {
                 totals.put(
                         new TotalKey(partition, new String(record.key(), UTF_8), result.group(1)),
                         new Total(Long.parseLong(result.group(2)), Long.parseLong(result.group(3))));
@@ -124,14 +163,15 @@ final class ResultComparison {
             return;
         }
         Matcher rejection = PaymentResults.RESULT_PATTERN.matcher(value);
-        if (rejection.matches()
-                && rejection.group("removed") != null
-                && isReplayed(
-                        replayedRanges,
-                        Integer.parseInt(rejection.group("partition")),
-                        Long.parseLong(rejection.group("offset")))) {
-            throw new IllegalStateException("An operator removed the payment at offset " + rejection.group("offset")
-                    + " of partition " + rejection.group("partition")
+        if (!rejection.matches()) {
+            return;
+        }
+        int partition = Integer.parseInt(rejection.group("partition"));
+        long offset = Long.parseLong(rejection.group("offset"));
+        updateLastResult(partition, offset, record);
+        if (rejection.group("removed") != null && isReplayed(replayedRanges, partition, offset)) {
+            throw new IllegalStateException("An operator removed the payment at offset " + offset
+                    + " of partition " + partition
                     + ", but the replay has processed it. Restore a later backup."
                     + " To accept the difference, repeat this command without --start-from-group");
         }
@@ -146,11 +186,15 @@ final class ResultComparison {
             TopicPartition partition, long startTimeMs, Consumer<ConsumerRecord<byte[], byte[]>> action) {
         consumer.assign(List.of(partition));
         var start = consumer.offsetsForTimes(Map.of(partition, startTimeMs)).get(partition);
-        if (start == null) {
-            return;
+        if (start != null) {
+            readRange(partition, start.offset(), Long.MAX_VALUE, action);
         }
-        long endOffset = consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
-        consumer.seek(partition, start.offset());
+    }
+
+    /** {@code partition} is assigned. {@code action} can also receive records from {@code maxEndOffset} on. */
+    private void readRange(TopicPartition partition, long startOffset, long maxEndOffset, Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        long endOffset = Math.min(maxEndOffset, consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L));
+        consumer.seek(partition, Math.min(startOffset, endOffset));
         while (consumer.position(partition) < endOffset) {
             long position = consumer.position(partition);
             new BlockingScheduling().waitUntil("the next record of " + partition, () -> {

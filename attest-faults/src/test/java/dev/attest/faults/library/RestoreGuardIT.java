@@ -1,5 +1,9 @@
 package dev.attest.faults.library;
 
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -43,6 +47,25 @@ class RestoreGuardIT {
                     .until(() -> source.readWorkerLog().contains("has been replaced")
                             || source.readResults(2).size() > 2);
             assertThat(source.readResults(2)).hasSize(2);
+        }
+    }
+
+    @Test
+    void resultsAfterTheGroupOffsetAreNotRepeated() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "unpublished", "unpublished", 1);
+                var target = new MigratingApplication(cluster, directory, "continued", "unpublished", 1)) {
+            ExportedState backup = restoreOnePayment(source, target);
+            source.sendPayment(null, "m", "later", 1);
+            assertThat(source.readResults(2)).hasSize(2);
+            source.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets("unpublished", Map.of(new TopicPartition("unpublished-input", 0), new OffsetAndMetadata(1)))
+                    .all());
+
+            target.cutOver(backup, "--start-from-group=unpublished").requireExitCode(0);
+            source.sendPayment(null, "m", "next", 1);
+
+            assertThat(source.readResults(3).get(2)).contains("\"next\"", "\"total_minor\":102,");
         }
     }
 

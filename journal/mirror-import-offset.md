@@ -1,0 +1,7 @@
+# A mirror's import offset was unchecked
+
+The model that aligned a mirror's results reported this gap. `move-input` accepted any offset for the import topic, which has no results to compare, so rows could be skipped.
+
+**Fix.** The ledger has the offset of the last processed marker. The mirror must have a marker at the same distance from the given offset. If the offset has changed and another marker fits too, the operator must confirm it. Markers are not identified by content, so a shifted mirror that has another marker at exactly the former offset passes.
+
+**Test.** `ResultAlignmentTest.mirrorRefusesImportOffsetsThatContradictTheProcessedMarker`.

@@ -1,0 +1,11 @@
+# A recovery's replay decided otherwise than the lost commits
+
+An independent model tester lost commits whose results survived. The replay gave other totals after an import of a replayed ID (101 instead of 5,101), a longer window, and a timestamp that had been over an hour ahead. No release had this replay.
+
+**Cause.** `resume` compared only keys and IDs, but a decision also depends on the order of imports, the window and the brokers' clock.
+
+**Fix.** `ReplayHazards` refuses in those cases. The former clock is lost, so it looks for a jump of stream time that a much older record follows; late input can cause a needless refusal. A first attempt read the window from the identity records, which pin a longer one only later.
+
+**Open.** An import or a longer window that begins after `resume` has the same effect. Deriving the state from the results would end that, and was not attempted.
+
+**Test.** `ResultAlignmentTest`.
