@@ -6,7 +6,6 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.config.KafkaScope;
 import dev.attest.log.OffsetRange;
 import dev.attest.payments.ImportContent;
-import dev.attest.runtime.Stall;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashSet;
@@ -26,6 +25,7 @@ final class ReplayCheck implements AutoCloseable {
 
     private final InputOffsets input;
     private final StatusSource status;
+    private final StallFilter stalls = new StallFilter();
     private final KafkaConsumer<byte[], byte[]> consumer;
 
     ReplayCheck(ConnectionOptions connection, InputOffsets input) {
@@ -45,13 +45,12 @@ final class ReplayCheck implements AutoCloseable {
     /** Returns the state of a task that is not running or is stalled, or null. */
     @Nullable
     String findStalledTask() {
-        return status.readStatus().tasks().stream()
-                .filter(task -> !task.isRunning()
-                        || (task.stall() != null && task.stall().cause() != Stall.Cause.HANDOVER))
+        List<String> stalled = status.readStatus().tasks().stream()
+                .filter(task -> stalls.isStalled(task.partition(), task.stall()) || !task.isRunning())
                 .map(task -> "task " + task.partition() + " is " + task.phase()
                         + (task.stall() == null ? "" : ": " + task.stall().detail()))
-                .findFirst()
-                .orElse(null);
+                .toList();
+        return stalled.isEmpty() ? null : stalled.get(0);
     }
 
     /**
@@ -110,12 +109,18 @@ final class ReplayCheck implements AutoCloseable {
      * Throws if a replayed total differs from the results that the exported application has written to {@code outputTopic}.
      * Then raises {@code finalOffsets} past those results, which its consumer group can trail.
      */
-    void compareResults(TaskReports tasks, List<SnapshotPosition> positions, String outputTopic, long[] finalOffsets, PrintWriter output) {
+    void compareResults(
+            TaskReports tasks,
+            List<SnapshotPosition> positions,
+            String outputTopic,
+            long[] finalOffsets,
+            PrintWriter output) {
         output.println("Comparing the replayed totals with the results in topic " + outputTopic);
         try {
-            var comparison = new ResultComparison(consumer, tasks, input.description().name());
-comparison.compareTasks(positions, outputTopic);
-comparison.advanceOffsets(finalOffsets);
+            var comparison =
+                    new ResultComparison(consumer, tasks, input.description().name());
+            comparison.compareTasks(positions, outputTopic);
+            comparison.advanceOffsets(finalOffsets);
         } catch (AuthorizationException e) {
             throw new ConfigurationException("The comparison needs the ACL Read on topic " + outputTopic, e);
         }

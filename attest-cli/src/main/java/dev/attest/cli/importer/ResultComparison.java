@@ -1,8 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
@@ -18,10 +15,12 @@ import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.engine.KeyValueReplay;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -82,7 +81,8 @@ final class ResultComparison {
     /** The output can also hold the results of a former input topic. */
     private boolean hasInputOf(int partition, LastResult last) {
         TopicPartition input = new TopicPartition(inputTopic, partition);
-        Matcher result = PaymentResults.RESULT_PATTERN.matcher(new String(last.record().value(), UTF_8));
+        Matcher result =
+                PaymentResults.RESULT_PATTERN.matcher(new String(last.record().value(), UTF_8));
         AtomicBoolean isMatch = new AtomicBoolean();
         consumer.assign(List.of(input));
         readRange(input, last.inputOffset(), last.inputOffset() + 1, record -> {
@@ -90,14 +90,19 @@ final class ResultComparison {
                 isMatch.set(result.matches()
                         && record.timestamp() == last.record().timestamp()
                         && Arrays.equals(record.key(), last.record().key())
-                        && Objects.equals(result.group("id"), record.value() == null ? null : PaymentResults.parsePaymentId(record.value())));
+                        && Objects.equals(
+                                result.group("id"),
+                                record.value() == null ? null : PaymentResults.parsePaymentId(record.value())));
             }
         });
         return isMatch.get();
     }
 
     private void updateLastResult(int partition, long inputOffset, ConsumerRecord<byte[], byte[]> record) {
-        lastResults.merge(partition, new LastResult(inputOffset, record), (current, next) -> next.inputOffset() >= current.inputOffset() ? next : current);
+        lastResults.merge(
+                partition,
+                new LastResult(inputOffset, record),
+                (current, next) -> next.inputOffset() >= current.inputOffset() ? next : current);
     }
 
     private void compareTotals(List<SnapshotPosition> positions, List<TopicPartition> outputs) {
@@ -192,8 +197,13 @@ final class ResultComparison {
     }
 
     /** {@code partition} is assigned. {@code action} can also receive records from {@code maxEndOffset} on. */
-    private void readRange(TopicPartition partition, long startOffset, long maxEndOffset, Consumer<ConsumerRecord<byte[], byte[]>> action) {
-        long endOffset = Math.min(maxEndOffset, consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L));
+    private void readRange(
+            TopicPartition partition,
+            long startOffset,
+            long maxEndOffset,
+            Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        long endOffset =
+                Math.min(maxEndOffset, consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L));
         consumer.seek(partition, Math.min(startOffset, endOffset));
         while (consumer.position(partition) < endOffset) {
             long position = consumer.position(partition);

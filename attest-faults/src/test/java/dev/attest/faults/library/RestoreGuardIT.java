@@ -1,9 +1,5 @@
 package dev.attest.faults.library;
 
-import java.util.Map;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,7 +58,8 @@ class RestoreGuardIT {
             assertThat(source.readResults(2)).hasSize(2);
             source.stopWorker();
             ClusterAdmin.getResult(cluster.getAdmin()
-                    .alterConsumerGroupOffsets("unpublished", Map.of(new TopicPartition("unpublished-input", 0), new OffsetAndMetadata(1)))
+                    .alterConsumerGroupOffsets(
+                            "unpublished", Map.of(new TopicPartition("unpublished-input", 0), new OffsetAndMetadata(1)))
                     .all());
 
             target.cutOver(backup, "--start-from-group=unpublished").requireExitCode(0);
