@@ -32,7 +32,7 @@ and two that agree decide. Always asking three would fill changelogs, which are 
 a bad clock. Left open: a worker and the heartbeat leader that are wrong by the same amount, and applications whose
 partitions have fewer than three leaders, where the worker breaks a tie or a single broker decides. A single one that was 8 days
 fast let 1,000 of 1,000 retries pass, so beyond a day of disagreement only the earlier time counts as passed, and later records wait.
-A lower limit would stop small applications whose worker has the wrong time zone.
+A lower limit would stop small applications whose worker has the wrong time zone. It has since been [lowered to an hour](fast-broker-clock.md).
 
 ## Stamps of an untimed input
 
