@@ -9,3 +9,5 @@ Found by an independent model tester: on a disk that was 60% full, one task's me
 **Cost.** On a nearly full disk a store has more runs. Another program that fills the disk during a merge still fails that copy.
 
 **Tests.** `DiskIsolationTest#mergeWaitsForDiskSpace` and `#failedJobDeletesItsPartialFile`.
+
+**A bug of the fix.** An independent model tester found that 10 MB of overwritten values now filled a disk of 52 MB. A full merge was estimated at twice the live bytes, so it never ran. The estimate is now 1.25 times (`DiskIsolationTest#mergeOfOverwrittenValuesRunsIfTwiceItsOutputIsFree`).

@@ -58,6 +58,27 @@ class DiskIsolationTest {
     }
 
     @Test
+    void mergeOfOverwrittenValuesRunsIfTwiceItsOutputIsFree() {
+        SimulatedDisk disk = new SimulatedDisk(1);
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(
+                    List.of(new StoreDefinition("store", StoreDefinition.Kind.KEY_VALUE, 0)));
+            long liveBytes = 200_000;
+            for (int round = 0; round < 10; round++) {
+                disk.setCapacityBytes(disk.getUsedBytes() + 3 * liveBytes);
+                for (int key = 0; key < 200; key++) {
+                    buffer.getKeyValueStore("store").put(new byte[] {(byte) key}, new byte[1_000 + round]);
+                }
+                process.store.apply(
+                        new CommittedRecord(buffer.seal(new UUID(0, 0), 0, InputProgress.INITIAL), nextOffset++));
+                process.drainBackgroundWork();
+            }
+
+            assertThat(disk.getUsedBytes()).isLessThan(5 * liveBytes);
+        }
+    }
+
+    @Test
     void failedJobDeletesItsPartialFile() {
         SimulatedDisk disk = new SimulatedDisk(1);
         try (StoreProcess process = new StoreProcess(disk, 1)) {

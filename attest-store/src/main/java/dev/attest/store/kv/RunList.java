@@ -275,10 +275,10 @@ final class RunList {
             return sumBytes(inputs);
         }
 
-        /** Without tombstones, the output has only live entries. Their filter and index are smaller than they are. */
+        /** Without tombstones, the output has only live entries. A quarter is added for their filter and index. */
         @Override
         public long getOutputBytes() {
-            return hasOlderRuns ? sumBytes(inputs) : Math.min(sumBytes(inputs), 2 * liveBytes);
+            return hasOlderRuns ? sumBytes(inputs) : Math.min(sumBytes(inputs), liveBytes + liveBytes / 4);
         }
 
         @Override
