@@ -146,8 +146,14 @@ class QueryIT {
     void replacedOwnerNeverAnswersFromItsOldState() {
         try (PaymentsJob job = startJob("replaced", 0, unchecked -> {})) {
             commitPayment(job);
+            // A worker that has handed the task over in the meantime would forward the query.
+            job.waitForRunningTasks(status -> status.countTasksWithoutStandby() == 0
+                    && status.workers().stream()
+                            .allMatch(row -> row.runningCount() == PARTITION_COUNT / workers.size()));
+            for (int index = 0; index < workers.size(); index++) {
+                assertThat(waitForAnswer(index, "merchant=shop")).contains(formatTotal(1));
+            }
             int owner = findOwner(job);
-            assertThat(waitForAnswer(owner, "merchant=shop")).contains(formatTotal(1));
 
             // The owner can neither send heartbeats nor read of its replacement, but still reaches its peers.
             try (ProxyRule unused = brokers.proxy()

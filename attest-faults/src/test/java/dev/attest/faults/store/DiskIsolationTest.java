@@ -64,8 +64,8 @@ class DiskIsolationTest {
             WriteBuffer buffer = process.store.openWriteBuffer(
                     List.of(new StoreDefinition("store", StoreDefinition.Kind.KEY_VALUE, 0)));
             long liveBytes = 200_000;
+            disk.setCapacityBytes(17 * liveBytes / 4);
             for (int round = 0; round < 10; round++) {
-                disk.setCapacityBytes(disk.getUsedBytes() + 3 * liveBytes);
                 for (int key = 0; key < 200; key++) {
                     buffer.getKeyValueStore("store").put(new byte[] {(byte) key}, new byte[1_000 + round]);
                 }
