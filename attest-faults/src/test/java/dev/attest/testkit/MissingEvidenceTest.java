@@ -2,6 +2,7 @@ package dev.attest.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
@@ -14,6 +15,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.HaltPrediction;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
@@ -118,6 +120,55 @@ class MissingEvidenceTest {
         restartWorker(definePartitionCheck());
 
         assertThat(readResults()).isNotEmpty().as("results of a key with state").hasSize(1);
+    }
+
+    @Test
+    @KnownBug("has lost commits")
+    void rollbackHaltsNoTaskThatWasNotAcquiredWhileTheOutputWasShared() {
+        appendRecord(INPUT, 1, "first", 0);
+        restartWorker(defineForwarding());
+        SimulatedPartition changelog = cluster.getPartition(new TopicPartition(TOPICS.getChangelog(), 1));
+        changelog.beginOutage();
+        restartWorker(Application.builder()
+                .addOutput(OUTPUT, Partitioning.KEY_HASH)
+                .addInput(INPUT, Processors.forward(OUTPUT)));
+        IntStream.range(0, 20).forEach(index -> appendRecord(INPUT, 0, "key-" + index, 0));
+        scheduler.runFor(15_000);
+        assertThat(readResults()).hasSize(21);
+        worker.kill();
+        changelog.endOutage();
+
+        appendRecord(INPUT, 1, "last", 0);
+        restartWorker(defineForwarding());
+
+        worker.throwNextHalt();
+        assertThat(readResults()).hasSize(22).endsWith("last");
+    }
+
+    @Test
+    @KnownBug("predicted halt after a compaction gap")
+    void auditPredictsTheHaltAfterAnExpiredTombstone() {
+        long retentionMs = 2 * MINUTE_MS;
+        cluster.setTombstoneRetentionMs(retentionMs);
+        var table = KeyValueSpec.of("table", Serdes.String(), Serdes.String());
+        ApplicationBuilder builder = defineForwarding().addStore(table).addInput(ADDED, Processors.materialize(table));
+        appendRecord(ADDED, 0, "deleted", 0);
+        restartWorker(builder);
+        worker.kill();
+        cluster.append(new ProducerRecord<byte[], byte[]>(
+                ADDED.name(), 0, scheduler.getEpochMs(), "deleted".getBytes(UTF_8), null));
+        SimulatedPartition rows = cluster.getPartition(new TopicPartition(ADDED.name(), 0));
+        for (int pass = 0; pass < 2; pass++) {
+            appendRecord(ADDED, 0, "kept", 0);
+            scheduler.runFor(2 * retentionMs);
+            rows.compact(rows.getOffsets().end(), retentionMs);
+        }
+
+        String prediction = HaltPrediction.predictHalt(cluster, scheduler, TOPICS);
+        restartWorker(builder);
+
+        assertThatThrownBy(worker::throwNextHalt).hasMessageContaining("delete.retention.ms");
+        assertThat(prediction).as("predicted halt after a compaction gap").contains("delete.retention.ms");
     }
 
     private static ApplicationBuilder createBuilder() {

@@ -3,14 +3,20 @@ package dev.attest.faults.library;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.api.Partitioner;
+import dev.attest.faults.KnownBug;
+import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.payments.ImportBatch;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,6 +92,65 @@ class RestoreGuardIT {
 
             target.sendPayment(null, "m", "next", 1);
             assertThat(source.readResults(3).get(2)).contains("\"total_minor\":1102,");
+        }
+    }
+
+    @Test
+    @KnownBug("the total of the import that was not repeated")
+    void everyImportAfterTheBackupMustBeRepeated() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "twice", "twice", 1);
+                var target = new MigratingApplication(cluster, directory, "once", "twice", 1)) {
+            ExportedState backup = restoreOnePayment(source, target);
+            source.importTotals("repeated,EUR,1000,1").requireExitCode(0);
+            source.importTotals("omitted,EUR,1000,1").requireExitCode(0);
+            source.sendPayment(null, "m", "later", 1);
+            source.waitForPublishedOffset(2);
+            source.stopWorker();
+            target.importTotals("repeated,EUR,1000,1").requireExitCode(0);
+
+            CommandResult cutover = target.cutOver(backup, "--start-from-group=twice");
+
+            if (cutover.exitCode() == 0) {
+                target.sendPayment(null, "omitted", "next", 1);
+                assertThat(source.readResults(3).get(2))
+                        .as("the total of the import that was not repeated")
+                        .contains("\"total_minor\":1001,");
+            } else {
+                assertThat(cutover.requireExitCode(2)).contains("Repeat its imports");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("results after the repeated takeover")
+    void repeatedTakeoverRepeatsNoResultAfterTheGroupOffset() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "trailing", "trailing", 2);
+                var target = new MigratingApplication(cluster, directory, "interrupted", "trailing", 2)) {
+            int partition = Partitioner.MURMUR2.selectPartition("m".getBytes(StandardCharsets.UTF_8), 2);
+            ExportedState backup = restoreOnePayment(source, target);
+            source.sendPayment(null, "m", "later", 1);
+            assertThat(source.readResults(2)).hasSize(2);
+            source.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets(
+                            "trailing",
+                            Map.of(new TopicPartition("trailing-input", partition), new OffsetAndMetadata(1)))
+                    .all());
+            // An interrupted command has sent the final handover only to the other task.
+            ImportBatch handover = new ImportBatch();
+            handover.addHandover(0, 0, true, 0);
+            target.sendRecords(List.of(new ProducerRecord<>(
+                    "interrupted-import",
+                    1 - partition,
+                    null,
+                    new String(handover.toByteArray(), StandardCharsets.UTF_8))));
+
+            target.cutOver(backup, "--start-from-group=trailing").requireExitCode(0);
+            source.sendPayment(null, "m", "next", 1);
+
+            assertThat(source.readResults(3).get(2))
+                    .as("results after the repeated takeover")
+                    .contains("\"next\"");
         }
     }
 

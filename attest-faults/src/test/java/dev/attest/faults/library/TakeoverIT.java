@@ -3,9 +3,11 @@ package dev.attest.faults.library;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.ChildProcess;
@@ -86,12 +88,36 @@ class TakeoverIT {
     }
 
     @Test
+    @KnownBug("results of the payment after the handover")
+    void unidentifiedProducerCommitsNoDuplicate() {
+        try (var application = new MigratingApplication(cluster, directory, "duplicated", "duplicated", 1);
+                var old = application.beginTransaction("unidentified")) {
+            application.sendPayment(null, "m", "a", 1);
+            commitOffset(old, "former", application, 1);
+            application.sendPayment(null, "m", "b", 1);
+            application.startWorker("--start-from-group=former");
+            assertThat(application.readResults(1)).hasSize(1);
+
+            Throwable refusal = catchThrowable(() -> {
+                old.beginTransaction();
+                old.send(new ProducerRecord<>("duplicated-output", "m", "b")).get();
+                commitOffset(old, "former", application, 2);
+            });
+
+            assertThat(application.readResults(refusal == null ? 2 : 1))
+                    .as("results of the payment after the handover")
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void snapshotOfTotalsTakesOverAfterTheOldSystemStopsBetweenTwoRuns() throws IOException {
         try (var application = new MigratingApplication(cluster, directory, "repeated", "repeated", 2)) {
             List<String> command =
                     prepareCutover(application, "merchant_id,currency,total_minor,payment_count\nm,EUR,100,1");
             assertThat(readAdvice(application, command, Map.of(), "Stop the old system now"))
-                    .contains("Stop the old system now");
+                    .contains("Stop the old system now")
+                    .doesNotContain("is HALTED");
             assertThat(application.importTotals("m,EUR,200,2").requireExitCode(2))
                     .contains("has begun to replay");
 

@@ -2,16 +2,11 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.control.ControlReader;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
-import dev.attest.log.Topics;
-import dev.attest.recovery.ChangelogSource;
-import dev.attest.recovery.LogAudit;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
-import dev.attest.runtime.BlockingScheduling;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
@@ -190,19 +185,7 @@ class LostCommitsTest extends RecoveryTestBase {
     }
 
     private String predictHalt() {
-        Topics topics = environment.getTopics();
-        BlockingScheduling scheduling = new BlockingScheduling(scheduler, () -> scheduler.runFor(5));
-        try (ChangelogSource source =
-                        new ChangelogSource(environment.cluster().connect(), topics.applicationId(), () -> scheduling);
-                ControlReader control = new ControlReader(source.getLog(), topics.getControl(), scheduling);
-                LogAudit audit =
-                        new LogAudit(source, control, environment.cluster().describeTopics(topics.listAll()))) {
-            scheduling.waitUntil("the control topic", () -> {
-                control.poll(partition -> {});
-                return control.isCaughtUp();
-            });
-            return audit.findHaltReason(0);
-        }
+        return HaltPrediction.predictHalt(environment.cluster(), scheduler, environment.getTopics());
     }
 
     private SimulatedPartition getChangelog() {

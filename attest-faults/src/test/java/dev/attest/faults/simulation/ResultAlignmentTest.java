@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.control.ControlCodec;
@@ -285,6 +286,27 @@ class ResultAlignmentTest extends RecoveryTestBase {
         runAction(moveInput(readTopic(OUTPUT).size()));
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
+    }
+
+    @Test
+    @KnownBug("refusal of the former import offset")
+    void mirrorRefusesTheFormerImportOffsetAfterAnotherMarker() {
+        appendImportOfThreeBatches();
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
+        appendImportOfThreeBatches();
+        // The mirror has only the unread import, at the offsets 0 to 4.
+        environment.getPartition(getImportTopic(), 0).deleteBefore(5);
+        mirrorTopic(getImportTopic(), 100);
+        assertThat(readTopic(getImportTopic())).hasSize(5);
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+
+        Throwable refusal = catchThrowable(() -> runAction(log ->
+                MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), 5L), false, ResultPolicy.EXACT)));
+
+        assertThat(refusal).as("refusal of the former import offset").isNotNull();
+        assertThat(refusal).hasMessageContaining("skip or repeat imported rows");
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.WorkerId;
+import dev.attest.faults.KnownBug;
 import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -39,12 +40,13 @@ class RunningWorkerCheckTest extends LoadedFleetTestBase {
 
     @Test
     void findsAWorkerThatIsSilentForFiveSeconds() {
-        var connection = machine.getProcess().getConnection();
-        connection.setPaused(true);
-        runFor(500);
-        scheduler.schedule(5_000, () -> connection.setPaused(false));
+        assertFindsPausedWorker(5_000);
+    }
 
-        assertThat(findRunningWorker()).isPresent();
+    @Test
+    @KnownBug("worker after a pause of 15000 ms")
+    void findsAWorkerThatIsSilentForFifteenSeconds() {
+        assertFindsPausedWorker(15_000);
     }
 
     @Test
@@ -54,6 +56,17 @@ class RunningWorkerCheckTest extends LoadedFleetTestBase {
         runFor(500);
 
         assertThat(findRunningWorker()).isEmpty();
+    }
+
+    private void assertFindsPausedWorker(long pauseMs) {
+        var connection = machine.getProcess().getConnection();
+        connection.setPaused(true);
+        runFor(500);
+        scheduler.schedule(pauseMs, () -> connection.setPaused(false));
+
+        assertThat(findRunningWorker())
+                .as("worker after a pause of %d ms", pauseMs)
+                .isPresent();
     }
 
     private Optional<WorkerId> findRunningWorker() {
