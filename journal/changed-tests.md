@@ -29,3 +29,12 @@ Later commits had already restored the fuzzing of format 1 (9987e45) and `PeerVe
 - **Stricter:** `WrongRunsTest`, `SafetyRulesTest`, `TransferTest`'s deferral, the partitioning tests and checker.
 - **Closer to Kafka:** 2e44cdff. A simulated transaction whose marker is lost still stays decided, whereas Kafka would leave it open.
 - **Mutations:** each refreshed patch removes the same rule. Only `query-revocation` was run; the rewritten `QueryIT` detects it.
+
+## From 288cabdb to 3bbb8ea3
+
+A second independent model reviewer read these changes.
+
+- **Weakened, and partly restored:** `TakeoverIT` waits for the expected advice, not the first, so any "Keep the old system running" could precede it. A healthy task must again never be reported as halted. Other stalls stay permitted, because they are true under load; `StallFilterTest` covers routine waits. Advice to stop beside a halted task still fails the test.
+- **Changed behavior, asserted as exactly:** `FailedRecordTest` counts exactly two attempts. `RestoreIT` skips the same batch at its new offset, and imports an unrelated total to reach the same comparison; `RestoreGuardIT` covers the earlier refusal. `ResultAlignmentTest` follows a reworded refusal, and removes an ambiguous marker before the offset that must pass.
+- **As strict:** `ChangelogHistory` skips only records with neither key nor value. The mutation `apply-after-commit` has new context only.
+- **Stricter:** `ExpiredTombstoneTest` has a second table, and `ResultAlignmentTest` requires the refusal of two more offsets. The other changes add tests, extract helpers, or are the restorations above.
