@@ -30,7 +30,7 @@ Later commits had already restored the fuzzing of format 1 (9987e45) and `PeerVe
 - **Closer to Kafka:** 2e44cdff. A simulated transaction whose marker is lost still stays decided, whereas Kafka would leave it open.
 - **Mutations:** each refreshed patch removes the same rule. Only `query-revocation` was run; the rewritten `QueryIT` detects it.
 
-## From 288cabdb to 3bbb8ea3
+## From 288cabdb to c5983b0b
 
 A second independent model reviewer read these changes.
 
@@ -38,3 +38,4 @@ A second independent model reviewer read these changes.
 - **Changed behavior, asserted as exactly:** `FailedRecordTest` counts exactly two attempts. `RestoreIT` skips the same batch at its new offset, and imports an unrelated total to reach the same comparison; `RestoreGuardIT` covers the earlier refusal. `ResultAlignmentTest` follows a reworded refusal, and removes an ambiguous marker before the offset that must pass.
 - **As strict:** `ChangelogHistory` skips only records with neither key nor value. The mutation `apply-after-commit` has new context only.
 - **Stricter:** `ExpiredTombstoneTest` has a second table, and `ResultAlignmentTest` requires the refusal of two more offsets. The other changes add tests, extract helpers, or are the restorations above.
+- **Preconditions, in c5983b0b:** `QueryIT` waits for a balanced placement before it selects the owner, and queries every worker first. The assertions after the fault are unchanged. That a move caused its one failure, a current answer instead of 503, is inferred. `DiskIsolationTest`'s merge test has a fixed capacity, which is stricter. It is below the final assertion's bound, so only a full disk can fail that test.
