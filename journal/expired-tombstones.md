@@ -11,3 +11,5 @@ Found by an independent model tester: after a stop of more than `delete.retentio
 **Test.** `ExpiredTombstoneTest`, with an idle table, a first load and a transactional producer as controls.
 
 **A bug of the fix.** An independent model tester found that the reload deleted the rows of a second topic that is materialized into the same store. It now rewinds all of them, and commits no position before it ends.
+
+Another tester then found that loading those topics one after another brought replaced values back. They are now merged by timestamp.

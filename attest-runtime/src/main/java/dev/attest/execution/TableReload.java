@@ -60,20 +60,35 @@ final class TableReload {
             deletePage(nextKey);
             return true;
         }
-        Source source =
-                sources.stream().filter(next -> !next.isLoaded()).findFirst().orElse(sources.get(0));
-        InputRunner<?, ?> input = source.input();
         int recordCount = 0;
-        // A slice ends with its batch, which bounds its bytes.
-        while (recordCount < STEP_SIZE && !source.isLoaded() && input.getQueue().fill()) {
+        for (InputRunner<?, ?> input = selectInput(); input != null; input = selectInput()) {
             input.processFirst();
-            recordCount++;
-            if (input.getQueue().getFirstIndex()
-                    == input.getQueue().getRecords().size()) {
+            // A slice ends with a batch, which bounds its bytes.
+            if (++recordCount == STEP_SIZE || input.getQueue().isEmpty()) {
                 break;
             }
         }
-        return recordCount > 0 || source.isLoaded();
+        return recordCount > 0 || isComplete();
+    }
+
+    /** Returns the input with the earliest record to load, or null if there is none or it may be unfetched. */
+    private @Nullable InputRunner<?, ?> selectInput() {
+        InputRunner<?, ?> earliest = null;
+        for (Source source : sources) {
+            InputQueue queue = source.input().getQueue();
+            boolean hasRecord = queue.fill();
+            if (source.isLoaded()) {
+                continue;
+            }
+            if (!hasRecord) {
+                return null;
+            }
+            if (earliest == null
+                    || queue.getFirstTimestampMs() < earliest.getQueue().getFirstTimestampMs()) {
+                earliest = source.input();
+            }
+        }
+        return earliest;
     }
 
     private void deletePage(byte[] from) {

@@ -52,7 +52,10 @@ class ExpiredTombstoneTest {
 
     @Test
     void longStopHaltsUntilTheTableIsLoadedAgain() {
-        deployment.sendToAll("more-rows", "3", 0);
+        deployment.cluster.append(
+                new ProducerRecord<>("more-rows", 0, 0L, "old".getBytes(StandardCharsets.UTF_8), new byte[] {'0'}));
+        deployment.sendToAll("more-rows", "replaced", 0);
+        deployment.sendToAll("rows", "3", 1);
         deployment.deploy(JOIN, 0);
         deployment.killWorker(0);
         deleteAndCompact(2 * RETENTION_MS);
@@ -66,7 +69,7 @@ class ExpiredTombstoneTest {
         }
         deployment.settle();
         deployment.deploy(JOIN, 0);
-        assertThat(joinRecord()).containsExactly("[kept=1, key-0=3, new=2]", "[kept=1, key-0=3, new=2]");
+        assertThat(joinRecord()).containsExactly("[kept=1, key-0=3, new=2, old=0]", "[kept=1, key-0=3, new=2, old=0]");
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -48,10 +49,20 @@ class LateRequestIT {
             ChildProcess worker = job.startWorker();
             job.startLoad(load -> load.setRate(2500));
             job.waitForRunningTasks(status -> true);
+            // The first commits can be those of the spare producer, which has no later transaction.
+            job.checkResults();
             ProxyRule lateCommit = brokers.proxy().addRule(Action.HOLD_REQUEST, selectRequests(ApiKeys.END_TXN), 1);
             waitForMatch(lateCommit);
             // The worker repeats the request on a new connection, and goes on.
             job.checkResults();
+            // Kafka accepts the late request as a retry until its producer has had another turn.
+            AtomicInteger commitCount = new AtomicInteger();
+            try (ProxyRule unused = brokers.proxy().addRule(Action.HOLD_REQUEST, request -> {
+                commitCount.addAndGet(selectRequests(ApiKeys.END_TXN).test(request) ? 1 : 0);
+                return false;
+            })) {
+                waitUntil("later commits", () -> commitCount.get() >= 20);
+            }
 
             Transactions transactions = new Transactions(brokers.cluster(), job.getApplicationId());
             ProxyRule lateWrite = holdHalfOfATransaction(transactions, job.getOutputTopic());
