@@ -39,3 +39,12 @@ A second independent model reviewer read these changes.
 - **As strict:** `ChangelogHistory` skips only records with neither key nor value. The mutation `apply-after-commit` has new context only.
 - **Stricter:** `ExpiredTombstoneTest` has a second table, and `ResultAlignmentTest` requires the refusal of two more offsets. The other changes add tests, extract helpers, or are the restorations above.
 - **Preconditions, in c5983b0b:** `QueryIT` waits for a balanced placement before it selects the owner, and queries every worker first. The assertions after the fault are unchanged. That a move caused its one failure, a current answer instead of 503, is inferred. `DiskIsolationTest`'s merge test has a fixed capacity, which is stricter. It is below the final assertion's bound, so only a full disk can fail that test.
+
+## `LateRequestIT` in 1f24ed94
+
+An independent model reviewer read this change and Kafka 4.4.0's `TransactionCoordinator`, and ran no test. `lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone` failed once because its late `EndTxn` got `NONE`. The logs are lost, so **the cause is inferred**.
+
+- **The old test was wrong.** Kafka answers `NONE`, and writes nothing, to a commit at the previous epoch in state `COMPLETE_COMMIT`. That lasts until the same producer starts another transaction, which the spare producer may never do. After that, the answer is `PRODUCER_FENCED`.
+- **No product bug found.** The only other `NONE` for a commit is in state `ONGOING` at the same epoch, which would commit an open transaction. The writer never reuses an epoch: `takeEpoch` clears it, a successful `EndTxn` supplies the next, and a failure ends the session. This rests on the code alone, because the failed run stopped before it checked that the transaction was still open.
+- **As strict.** The change adds two waits. The faults, limits and assertions are unchanged, and `NONE` still fails the test.
+- **Remaining gaps.** The 20 later requests are counted across all producers, and the first `checkResults` need not cover every task's first commit. So the held request can still be the spare producer's, and fail the test falsely. As before, the open transaction need not be that of the held request's producer. Selecting requests by client ID would close both gaps.
