@@ -263,7 +263,11 @@ final class PositionPlan {
         }
         if (!policy.mayRepeat()) {
             String hazard = ReplayHazards.findHazard(
-                    log, partition, progress, task.inputs().readRecords(range.start(), range.end(), Integer.MAX_VALUE));
+                    log,
+                    partition,
+                    progress,
+                    task.inputs().readRecords(range.start(), range.end(), Integer.MAX_VALUE),
+                    task.results());
             requireAcceptance(
                     hazard == null,
                     "a replay of " + topic + " can give other totals than its results have, because " + hazard

@@ -7,9 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputOffset for a result, in the topic that the task read at that time
  * @param isRemoved whether this is a result that an operator has decided, which a replay would not reproduce
+ * @param isMisrouted whether this is a rejection by the partitioner
  */
 record RecordSummary(
-        long inputOffset, int keyHash, @Nullable String id, long timestampMs, boolean isRemoved) {
+        long inputOffset, int keyHash, @Nullable String id, long timestampMs, boolean isRemoved, boolean isMisrouted) {
+    RecordSummary(long inputOffset, int keyHash, @Nullable String id, long timestampMs, boolean isRemoved) {
+        this(inputOffset, keyHash, id, timestampMs, isRemoved, false);
+    }
+
     /** Compares the content, not the offsets. A result without an ID can have lost its key and its timestamp. */
     boolean isResultOf(RecordSummary input, boolean comparesTimestamps) {
         boolean hasTimestamp = !comparesTimestamps || timestampMs == input.timestampMs || input.timestampMs <= 0;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param storeNames the stores by which the job is recognised
  * @param auxiliaryInput the job's only other input, which has no results
  * @param resultPattern matches a result's value. It has the groups {@code partition} and {@code offset}, and optionally {@code
- *     id} and {@code removed}, which matches if an operator has decided the result
+ *     id}, {@code removed} and {@code misrouted}. The last two match if an operator or the partitioner has decided the result
  * @param idParser returns the {@code id} of the result for an input's value, or null if it has none
  */
 public record ResultFormat(

@@ -59,6 +59,15 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
                         && !hasUnreadValue(format.handoverTest()));
     }
 
+    /** Returns whether an unread record imports an ID. */
+    boolean hasUnreadIds() {
+        AtomicLong idCount = new AtomicLong();
+        return hasUnreadValue(value -> {
+            format.idReader().accept(value, (key, id) -> idCount.incrementAndGet());
+            return idCount.get() > 0;
+        });
+    }
+
     /** Returns the offset of one of {@code inputs} whose ID an unread record can import, or -1. */
     long findImportedInput(List<RecordSummary> inputs) {
         Map<Map.Entry<Integer, String>, Long> offsets = new HashMap<>();

@@ -87,7 +87,8 @@ record TaskResults(TopicPartition input, TopicPartition output, SummaryReader in
                         Arrays.hashCode(record.key()),
                         matcher.group("id"),
                         record.timestamp(),
-                        matcher.group("removed") != null)
+                        matcher.group("removed") != null,
+                        matcher.group("misrouted") != null)
                 : null;
     }
 

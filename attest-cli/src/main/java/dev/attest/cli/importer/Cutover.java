@@ -45,6 +45,10 @@ final class Cutover {
     private SortedMap<String, String> properties = new TreeMap<>();
     private List<HandoverState> handovers = List.of();
     private boolean isSourceGroup;
+
+    /** Whether the group is that of an attest application, which need not be the exported one. */
+    private boolean isApplicationGroup;
+
     private final Set<String> fencedApplicationIds = new HashSet<>();
 
     Cutover(
@@ -97,10 +101,11 @@ final class Cutover {
     /** Refuses a group whose offsets are before the snapshot or past the end of the input. */
     void checkGroup(String groupId) {
         TaskContent content = positions.get(0).content();
-        isSourceGroup = content != null
-                ? content.applicationId().equals(groupId)
-                : ClusterAdmin.getResult(input.admin().listTopics().names())
+        boolean isExportedGroup = content != null && content.applicationId().equals(groupId);
+        isApplicationGroup = isExportedGroup
+                || ClusterAdmin.getResult(input.admin().listTopics().names())
                         .contains(Payments.IMPORTS.resolveName(groupId));
+        isSourceGroup = content == null ? isApplicationGroup : isExportedGroup;
         long[] offsets = checkGroupOffsets(groupId, input.fetchCommitted(groupId));
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
         for (int partition = 0; partition < offsets.length; partition++) {
@@ -155,7 +160,7 @@ final class Cutover {
             history.add(offsets);
             long[] expected = history.size() > MAX_LAG_POLLS ? history.remove(0) : history.get(0);
             long[] actual = input.toArray(input.fetchCommitted(tasks.applicationId()), startOffsets);
-            long lag = replay.measureLag(actual, isSourceGroup && isKnownStopped ? offsets : expected);
+            long lag = replay.measureLag(actual, isApplicationGroup && isKnownStopped ? offsets : expected);
             boolean isReportDue = pollCount % MAX_LAG_POLLS == 0;
             if (isReportDue) {
                 stalledTask = replay.findStalledTask();
@@ -174,14 +179,14 @@ final class Cutover {
                             "Caught up, but consumer group " + groupId
                                     + " has no member that could show a stop. Stop the old system, then repeat this command with --old-system-stopped");
                 }
-                if (isSourceGroup) {
+                if (isApplicationGroup) {
                     fenceApplication(groupId);
                 }
                 var committed = fence.pollFinalOffsets(input.listPartitions(), producers::pollFence);
                 if (committed.isPresent()) {
                     long[] finalOffsets = checkGroupOffsets(groupId, committed.get());
                     requireNoOverlap(groupId, finalOffsets);
-                    if (isSourceGroup && !hasTakenOver) {
+                    if (isApplicationGroup && !hasTakenOver) {
                         replay.compareResults(tasks, positions, outputTopic, finalOffsets, output);
                     }
                     return finalOffsets;

@@ -17,9 +17,11 @@ import dev.attest.store.engine.KeyValueReplay;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -31,7 +33,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Compares replayed totals with the exported application's results. They differ if it decided on more than its input: a
- * later import, a skipped record, another window, or the brokers' clock.
+ * later import, a skipped record, another window or partitioner, or the brokers' clock.
  */
 final class ResultComparison {
     /** The end of a result that has a total. */
@@ -39,6 +41,8 @@ final class ResultComparison {
             + "\"payment_count\":(\\d+),\"partition\":(\\d+),\"offset\":(\\d+)}$");
 
     private record LastResult(long inputOffset, ConsumerRecord<byte[], byte[]> record) {}
+
+    private record MerchantKey(int partition, String merchant) {}
 
     private record TotalKey(int partition, String merchant, String currency) {}
 
@@ -136,15 +140,20 @@ final class ResultComparison {
                 .min()
                 .orElse(0);
         Map<TotalKey, Total> expected = new HashMap<>();
-        outputs.forEach(
-                output -> readRecords(output, startTimeMs, record -> addResult(record, replayedRanges, expected)));
+        Set<MerchantKey> misrouted = new HashSet<>();
+        outputs.forEach(output ->
+                readRecords(output, startTimeMs, record -> addResult(record, replayedRanges, expected, misrouted)));
+        // A task rejects a merchant as misrouted only if it has no total of that merchant.
+        actual.keySet().stream()
+                .filter(key -> misrouted.contains(new MerchantKey(key.partition(), key.merchant())))
+                .forEach(key -> expected.putIfAbsent(key, new Total(0, 0)));
         expected.forEach((key, total) -> {
             Total replayed = actual.getOrDefault(key, new Total(0, 0));
             if (!replayed.equals(total) && !total.equals(withoutImports.get(key))) {
                 throw new IllegalStateException("The replay gives merchant " + key.merchant() + " the " + key.currency()
                         + " "
                         + replayed + ", but its last result has " + total + ". Restore into a new application with the"
-                        + " window and the imports that the old one had after the backup. If it skipped a payment, or to"
+                        + " window, the partitioner and the imports that the old one had after the backup. If it skipped a payment, or to"
                         + " accept the difference, repeat this command without --start-from-group");
             }
         });
@@ -153,7 +162,8 @@ final class ResultComparison {
     private void addResult(
             ConsumerRecord<byte[], byte[]> record,
             Map<Integer, OffsetRange> replayedRanges,
-            Map<TotalKey, Total> totals) {
+            Map<TotalKey, Total> totals,
+            Set<MerchantKey> misrouted) {
         String value = record.value() == null ? "" : new String(record.value(), UTF_8);
         Matcher result = RESULT.matcher(value);
         if (record.key() != null && result.find()) {
@@ -174,6 +184,11 @@ final class ResultComparison {
         int partition = Integer.parseInt(rejection.group("partition"));
         long offset = Long.parseLong(rejection.group("offset"));
         updateLastResult(partition, offset, record);
+        if (rejection.group("misrouted") != null
+                && record.key() != null
+                && isReplayed(replayedRanges, partition, offset)) {
+            misrouted.add(new MerchantKey(partition, new String(record.key(), UTF_8)));
+        }
         if (rejection.group("removed") != null && isReplayed(replayedRanges, partition, offset)) {
             throw new IllegalStateException("An operator removed the payment at offset " + offset
                     + " of partition " + partition
