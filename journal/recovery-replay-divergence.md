@@ -6,6 +6,8 @@ An independent model tester lost commits whose results survived. The replay gave
 
 **Fix.** `ReplayHazards` refuses in those cases. The former clock is lost, so it looks for a jump of stream time that a much older record follows; late input can cause a needless refusal. A first attempt read the window from the identity records, which pin a longer one only later.
 
+A second tester found three more causes: an unrelated imported ID that advances stream time, another partitioner, and an invalid timestamp whose ID recurs. They are refused too, the first two even if the replay would be exact. A restore now also compares misrouted rejections.
+
 **Open.** An import or a longer window that begins after `resume` has the same effect. Deriving the state from the results would end that, and was not attempted.
 
-**Test.** `ResultAlignmentTest`.
+**Test.** `ResultAlignmentTest`, `ReplayRefusalTest`, `ReplayHazardsTest`, `RestoreReplayIT`.
