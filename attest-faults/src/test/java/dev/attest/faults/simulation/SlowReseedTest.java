@@ -39,7 +39,8 @@ class SlowReseedTest extends RecoveryTestBase {
         SimulatedPartition changelog =
                 environment.getPartition(environment.getTopics().getChangelog(), 0);
         if (changelog.getLastStableOffset() == changelog.getOffsets().end()) {
-            scheduler.schedule(1, () -> delayNextCommit(delayMs));
+            // A transaction can open and commit between two polls.
+            changelog.addWaiter(() -> delayNextCommit(delayMs));
             return;
         }
         var transactionLog = environment.cluster().getTransactionLog();

@@ -235,7 +235,7 @@ public final class SimulatedPartition {
     }
 
     /** Runs {@code waiter} once, after the next change. */
-    void addWaiter(Runnable waiter) {
+    public void addWaiter(Runnable waiter) {
         waiters.add(waiter);
     }
 
