@@ -8,7 +8,6 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
-import dev.attest.task.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -274,8 +273,16 @@ class LogDamageIT {
             worker.stop();
             job.runCommand("recover", "set-aside", getDiskOption(job)).requireExitCode(0);
             job.runCommand("recover", "resume").requireExitCode(0);
+            for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+                assertThat(job.getTaskDirectory(0, partition).resolve("MANIFEST"))
+                        .doesNotExist();
+            }
             worker.start();
-            assertThat(job.waitForVerdicts()).containsOnly(Verdict.Kind.REBUILD);
+
+            // A copy that is rebuilt as a standby before the new placement arrives is then reused.
+            assertThat(job.waitForRunningTasks(status -> true).tasks())
+                    .allSatisfy(task -> assertThat(task.verdict().reason())
+                            .containsAnyOf("no manifest; rebuilt up to commit", "is at the last commit"));
             job.restartChecker();
             job.resendAndCheck();
         }
