@@ -48,3 +48,10 @@ An independent model reviewer read this change and Kafka 4.4.0's `TransactionCoo
 - **No product bug found.** The only other `NONE` for a commit is in state `ONGOING` at the same epoch, which would commit an open transaction. The writer never reuses an epoch: `takeEpoch` clears it, a successful `EndTxn` supplies the next, and a failure ends the session. This rests on the code alone, because the failed run stopped before it checked that the transaction was still open.
 - **As strict.** The change adds two waits. The faults, limits and assertions are unchanged, and `NONE` still fails the test.
 - **Remaining gaps.** The 20 later requests are counted across all producers, and the first `checkResults` need not cover every task's first commit. So the held request can still be the spare producer's, and fail the test falsely. As before, the open transaction need not be that of the held request's producer. Selecting requests by client ID would close both gaps.
+
+## `SlowReseedTest` in edd523d9 and `LogDamageIT` in 5b45a6bf
+
+An independent model reviewer read both changes, the code and one worker log, and ran no test.
+
+- **As strict: `SlowReseedTest`.** The injector polled every millisecond and could miss a shorter transaction. It now runs after each change of the changelog. Timeouts, delays and assertions are unchanged, and a missed injection still fails the assertion on elapsed time.
+- **As strict: `LogDamageIT#rebuildsFromALogThatLostCommits`.** The old test was wrong to require `REBUILD`: if a copy catches up before its placement, `Task.advanceFollowing` calls `finishRebuild`, which clears the rebuild reason, so the verdict is `REUSE`. In the log, the worker joins with 0 local copies and reuses commits 7 and 6, with their original hashes, not the lost commits 12 and 10. The standby phase is not logged, so it is inferred. The new test requires that no manifest exists before the only worker starts, so either accepted reason implies a rebuild. `REUSE` of an empty state still fails, and the result checks are unchanged.
