@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dueOffset a first needed offset whose delay has passed
  * @param sampledOffset the first needed offset at {@code sampleTimeMs} of the brokers' clock
+ * @param sampleWorkerTimeMs the workers' clock at that time, or 0 if unknown
  */
-record TruncationSchedule(long dueOffset, long sampledOffset, long sampleTimeMs) {
+record TruncationSchedule(long dueOffset, long sampledOffset, long sampleTimeMs, long sampleWorkerTimeMs) {
     private static final String VERSION_PREFIX = "1;";
 
     /** Each change of an attribute repeats the schema in the changelog. */
@@ -21,21 +22,27 @@ record TruncationSchedule(long dueOffset, long sampledOffset, long sampleTimeMs)
             return null;
         }
         String[] fields = value.split(";", -1);
-        return new TruncationSchedule(Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[3]));
+        return new TruncationSchedule(
+                Long.parseLong(fields[1]),
+                Long.parseLong(fields[2]),
+                Long.parseLong(fields[3]),
+                fields.length > 4 ? Long.parseLong(fields[4]) : 0);
     }
 
     String formatAttribute() {
-        return VERSION_PREFIX + dueOffset + ";" + sampledOffset + ";" + sampleTimeMs;
+        return VERSION_PREFIX + dueOffset + ";" + sampledOffset + ";" + sampleTimeMs + ";" + sampleWorkerTimeMs;
     }
 
-    TruncationSchedule advanceTo(long firstNeededOffset, long timeMs, long delayMs) {
+    TruncationSchedule advanceTo(long firstNeededOffset, long timeMs, long workerTimeMs, long delayMs) {
         long intervalMs = Math.max(MIN_INTERVAL_MS, delayMs);
         if (firstNeededOffset < sampledOffset || sampleTimeMs - timeMs > intervalMs) {
             // The topic was replaced, or the position or the clock was moved back.
-            return new TruncationSchedule(0, firstNeededOffset, timeMs);
+            return new TruncationSchedule(0, firstNeededOffset, timeMs, workerTimeMs);
         }
-        return timeMs - sampleTimeMs < intervalMs || firstNeededOffset == dueOffset
+        // A step of one clock does not shorten the delay, and an owner with a far slower clock does not stop it.
+        long elapsedMs = Math.min(timeMs - sampleTimeMs, Math.abs(workerTimeMs - sampleWorkerTimeMs));
+        return elapsedMs < intervalMs || firstNeededOffset == dueOffset
                 ? this
-                : new TruncationSchedule(sampledOffset, firstNeededOffset, timeMs);
+                : new TruncationSchedule(sampledOffset, firstNeededOffset, timeMs, workerTimeMs);
     }
 }

@@ -97,15 +97,18 @@ public final class Truncator {
     }
 
     /** Updates the {@link TruncationSchedule} in the {@code attributes} of the child of {@code lastCommit}. */
-    public void saveSchedule(CommitHeader lastCommit, long brokerTimeMs, Map<String, String> attributes) {
+    public void saveSchedule(
+            CommitHeader lastCommit, long brokerTimeMs, long workerTimeMs, Map<String, String> attributes) {
         long offset = Math.max(0, firstNeededOffset.applyAsLong(lastCommit));
         TruncationSchedule schedule = TruncationSchedule.parseAttribute(lastCommit, attributeName);
         if (schedule != null) {
             attributes.put(
                     attributeName,
-                    schedule.advanceTo(offset, brokerTimeMs, delayMs).formatAttribute());
+                    schedule.advanceTo(offset, brokerTimeMs, workerTimeMs, delayMs)
+                            .formatAttribute());
         } else if (offset > 0) {
-            attributes.put(attributeName, new TruncationSchedule(0, offset, brokerTimeMs).formatAttribute());
+            attributes.put(
+                    attributeName, new TruncationSchedule(0, offset, brokerTimeMs, workerTimeMs).formatAttribute());
         }
     }
 

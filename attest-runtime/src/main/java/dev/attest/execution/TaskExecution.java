@@ -281,9 +281,10 @@ final class TaskExecution implements Execution {
     private boolean advanceIdleTime(Scheduler dueWork) {
         long timeMs =
                 idleTime != null && isCaughtUp() ? idleTime.pollTimeMs(dueWork.findNextHandlerTimeMs()) : IdleTime.NONE;
-        if (timeMs != IdleTime.NONE && timeMs > TimeJumpCheck.computeLimitMs(scope.getTime(), clock)) {
+        if (timeMs != IdleTime.NONE
+                && timeMs > TimeJumpCheck.computeLimitMs(scope.getTime(), queries.getWorkerTimeMs(clock))) {
             // This time has passed whichever clock is right.
-            timeMs = clock.getEpochMs()
+            timeMs = queries.getWorkerTimeMs(clock)
                     - Objects.requireNonNull(application.maxIdleDelay()).toMillis();
         }
         if (timeMs <= scope.getTime().getStreamTimeMs()) {

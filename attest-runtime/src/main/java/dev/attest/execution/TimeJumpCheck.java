@@ -8,11 +8,14 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays a jump of a task's time that the brokers' clock permits and the worker's does not. Either can be wrong, and the
- * jump would expire entries for good. The brokers' clock still decides the result ({@code journal/fast-broker-clock.md}).
+ * Delays an advance of a task's time that the brokers' clock permits and the workers' does not. Either can be wrong, and the
+ * advance would expire entries for good. The brokers' clock still decides the result ({@code journal/fast-broker-clock.md}).
  */
 final class TimeJumpCheck {
     private static final long READING_INTERVAL_MS = 1_000;
+
+    /** The workers' time can decrease by this much without changing the verdict on a task's time. */
+    private static final long HYSTERESIS_MS = 600_000;
 
     private final TaskTime time;
     private final LogQueries queries;
@@ -27,16 +30,25 @@ final class TimeJumpCheck {
         this.clock = clock;
     }
 
-    /** Returns the highest time that needs no wait. A task's first timestamp is no jump. */
-    static long computeLimitMs(TaskTime time, Clock clock) {
+    /**
+     * Returns the highest time that needs no wait. A task's time passes the workers' limit only with its first timestamp, or
+     * under other workers. That is the ordinary input of slow workers, so from then on only a jump waits.
+     */
+    static long computeLimitMs(TaskTime time, long workerTimeMs) {
         long latestMs = time.getLatestTimeMs();
-        return latestMs == 0 ? Long.MAX_VALUE : Math.max(latestMs, clock.getEpochMs()) + TaskTime.MAX_LEAD_MS;
+        if (latestMs == 0) {
+            return Long.MAX_VALUE;
+        }
+        long workerLimitMs = workerTimeMs + TaskTime.MAX_LEAD_MS;
+        return latestMs > workerLimitMs + HYSTERESIS_MS
+                ? latestMs + TaskTime.MAX_LEAD_MS
+                : Math.max(latestMs, workerLimitMs);
     }
 
     /** Returns whether {@code timestampMs}, which is valid by the brokers' clock, must wait. */
     boolean isDisputed(long timestampMs) {
         if (timestampMs > limitMs || limitMs == Long.MAX_VALUE) {
-            limitMs = computeLimitMs(time, clock);
+            limitMs = computeLimitMs(time, queries.getWorkerTimeMs(clock));
         }
         return timestampMs > limitMs;
     }
@@ -50,9 +62,9 @@ final class TimeJumpCheck {
     PendingAnswerException createWait(long timestampMs) {
         reading = null;
         return new PendingAnswerException(
-                "a correction of the brokers' clock or this worker's: its timestamp "
+                "a correction of the brokers' clock or the workers': its timestamp "
                         + Instant.ofEpochMilli(timestampMs) + " is valid by the former, but the latter was at "
-                        + Instant.ofEpochMilli(clock.getEpochMs()),
+                        + Instant.ofEpochMilli(queries.getWorkerTimeMs(clock)),
                 () -> !isDisputed(timestampMs) || pollInvalid(timestampMs),
                 Stall.Cause.CLOCK_DISAGREEMENT);
     }

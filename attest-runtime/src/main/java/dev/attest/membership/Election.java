@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -38,9 +39,10 @@ public final class Election {
     private final long intervalMs;
     private final long timeoutMs;
     private final double jitterFraction;
-    private LeaderHeartbeat latest = new LeaderHeartbeat(List.of(), 0, 0, 0, 0, List.of());
+    private LeaderHeartbeat latest = new LeaderHeartbeat(List.of(), 0, 0, 0, 0, List.of(), 0);
     private long readOffset = -1;
     private long readMs;
+    private OptionalLong majorityOffsetMs = OptionalLong.empty();
     private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(-1L);
     private long selectedMs = Long.MIN_VALUE / 2;
     private long selectedChangeCount = -1;
@@ -73,6 +75,10 @@ public final class Election {
                 // other.
                 long ageMs = isFirstRead ? context.clock().getEpochMs() - next.epochMs() : 0;
                 readMs = nowMs - Math.max(0, Math.min(ageMs, timeoutMs));
+                // The records of the first read can have any age.
+                majorityOffsetMs = isFirstRead || next.majorityEpochMs() == 0
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(next.majorityEpochMs() - nowMs);
             }
         }
         if (wasCoordinator != isCoordinator()) {
@@ -86,7 +92,7 @@ public final class Election {
             return LeaderHeartbeat.decode(record.value());
         } catch (CorruptionException | UnsupportedFormatException e) {
             LOGGER.warn("Cannot read the leader heartbeat at offset {}: {}", record.offset(), e.getMessage());
-            return new LeaderHeartbeat(List.of(), 0, context.clock().getEpochMs(), latest.term(), 0, List.of());
+            return new LeaderHeartbeat(List.of(), 0, context.clock().getEpochMs(), latest.term(), 0, List.of(), 0);
         }
     }
 
@@ -112,6 +118,11 @@ public final class Election {
         return latest.probedTasks().stream()
                 .anyMatch(partition -> latest.succession().contains(context.worker())
                         || context.control().getTask(partition).isStandby(context.worker()));
+    }
+
+    /** Returns the wall clock of most workers minus this worker's monotonic clock, if there is such a majority. */
+    public OptionalLong getMajorityOffsetMs() {
+        return majorityOffsetMs;
     }
 
     public int getWorkerCount() {
@@ -156,7 +167,8 @@ public final class Election {
                 // recovering.
                 nowMs - membership.getLastOutageMs() < context.timing().allowanceMs()
                         ? List.of()
-                        : listProbedTasks(members));
+                        : listProbedTasks(members),
+                MajorityClock.findMajorityEpochMs(members, nowMs));
         if (needsReports
                 || nowMs - sentMs >= intervalMs
                 || !next.succession().equals(latest.succession())

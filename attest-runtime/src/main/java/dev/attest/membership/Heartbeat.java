@@ -29,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  * @param uptimeMs the sender's monotonic time since its start, which orders its heartbeats
  * @param stalledMs see {@link WorkerReport#stalledMs}
  * @param details present when they have changed, when the coordinator asks, and every few seconds
+ * @param epochMs the sender's wall clock, or 0 if unknown; a tagged field
  */
 public record Heartbeat(
         WorkerId worker,
         long uptimeMs,
         State state,
         long stalledMs,
-        @Nullable Details details) {
+        @Nullable Details details,
+        long epochMs) {
     /** For each stalled copy: its partition, the cause's code, the detail, the duration and whether it is movable. */
     private static final Tag STALLS = Tag.createOptional(1);
 
@@ -53,6 +55,8 @@ public record Heartbeat(
 
     /** The partitions of the copies with {@link CopyReport#isWarmUpPending}. */
     private static final Tag PENDING_WARM_UPS = Tag.createOptional(6);
+
+    private static final Tag WALL_CLOCK = Tag.createOptional(7);
 
     /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
     private static final int MAX_REASONS_LENGTH = 250_000;
@@ -115,6 +119,9 @@ public record Heartbeat(
     /** Encodes it in the highest version that {@code level} permits. Version 1 omits the tagged fields. */
     byte[] encode(FeatureLevel level) {
         WireWriter writer = new WireWriter(level.getFormatVersion());
+        if (epochMs != 0) {
+            writer.writeTagged(WALL_CLOCK, field -> field.writeLong(epochMs));
+        }
         return writer.writeWorker(worker)
                 .writeLong(uptimeMs)
                 .writeEnum(state)
@@ -213,9 +220,15 @@ public record Heartbeat(
         State state = reader.readEnum(State.class);
         long stalledMs = reader.readLong();
         List<Details> details = reader.readList(() -> readDetails(reader));
-        reader.checkEnd(STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS, PENDING_WARM_UPS);
+        reader.checkEnd(
+                STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS, PENDING_WARM_UPS, WALL_CLOCK);
         return new Heartbeat(
-                worker, uptimeMs, state, stalledMs, details.isEmpty() ? null : addTaggedFields(reader, details.get(0)));
+                worker,
+                uptimeMs,
+                state,
+                stalledMs,
+                details.isEmpty() ? null : addTaggedFields(reader, details.get(0)),
+                reader.readTagged(WALL_CLOCK, WireReader::readLong).orElse(0L));
     }
 
     private static Details addTaggedFields(WireReader reader, Details details) {

@@ -123,7 +123,13 @@ public final class HeartbeatSender {
         sentMs = nowMs;
         isHeartbeatRequested = false;
         areDetailsRequested = false;
-        pendingAppend = append(new Heartbeat(context.worker(), nowMs - startMs, state, stalledMs, details));
+        pendingAppend = append(new Heartbeat(
+                context.worker(),
+                nowMs - startMs,
+                state,
+                stalledMs,
+                details,
+                context.clock().getEpochMs()));
         var unused = pendingAppend.thenRun(() -> {
             if (isWaiting) {
                 context.scheduling().wake();
@@ -135,7 +141,7 @@ public final class HeartbeatSender {
     public CompletableFuture<?> sendExit() {
         hasExited = true;
         long uptimeMs = context.clock().getMonotonicMs() - startMs;
-        return append(new Heartbeat(context.worker(), uptimeMs, Heartbeat.State.EXITED, 0, null))
+        return append(new Heartbeat(context.worker(), uptimeMs, Heartbeat.State.EXITED, 0, null, 0))
                 .exceptionally(error -> -1L);
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
  * @param term grows with each takeover
  * @param reportRequestId changes when every worker should send its details
  * @param probedTasks stalled tasks whose standbys should run their {@link BrokerProbe}; a tagged field of version 2
+ * @param majorityEpochMs the result of {@link MajorityClock#findMajorityEpochMs}; a tagged field too
  */
 public record LeaderHeartbeat(
         List<WorkerId> succession,
@@ -27,8 +28,10 @@ public record LeaderHeartbeat(
         long epochMs,
         int term,
         int reportRequestId,
-        List<Integer> probedTasks) {
+        List<Integer> probedTasks,
+        long majorityEpochMs) {
     private static final Tag PROBED_TASKS = Tag.createOptional(1);
+    private static final Tag MAJORITY_CLOCK = Tag.createOptional(2);
 
     /** Returns whether this one counts after {@code earlier}, which precedes it in the log. */
     public boolean supersedes(LeaderHeartbeat earlier) {
@@ -40,6 +43,9 @@ public record LeaderHeartbeat(
         if (!probedTasks.isEmpty()) {
             writer.writeTagged(
                     PROBED_TASKS, field -> field.writeList(probedTasks, partition -> field.writeLong(partition)));
+        }
+        if (majorityEpochMs != 0) {
+            writer.writeTagged(MAJORITY_CLOCK, field -> field.writeLong(majorityEpochMs));
         }
         return new ControlRecord.LeaderHeartbeatRecord(writer.writeList(succession, writer::writeWorker)
                 .writeLong(workerCount)
@@ -61,10 +67,16 @@ public record LeaderHeartbeat(
         int workerCount = reader.readCount();
         long epochMs = reader.readLong();
         long counters = reader.readLong();
-        reader.checkEnd(PROBED_TASKS);
+        reader.checkEnd(PROBED_TASKS, MAJORITY_CLOCK);
         List<Integer> probedTasks = reader.readTagged(PROBED_TASKS, field -> field.readList(field::readCount))
                 .orElse(List.of());
         return new LeaderHeartbeat(
-                succession, workerCount, epochMs, (int) (counters >> Integer.SIZE), (int) counters, probedTasks);
+                succession,
+                workerCount,
+                epochMs,
+                (int) (counters >> Integer.SIZE),
+                (int) counters,
+                probedTasks,
+                reader.readTagged(MAJORITY_CLOCK, WireReader::readLong).orElse(0L));
     }
 }

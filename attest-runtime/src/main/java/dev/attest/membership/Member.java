@@ -42,6 +42,7 @@ public final class Member {
     private Heartbeat.@Nullable Details details;
     private Map<Integer, CopyReport> copies = Map.of();
     private long startMs;
+    private long heartbeatReadMs;
     private long restoreProgressMs = Long.MIN_VALUE / 2;
     private long rebuildingSinceMs = Long.MAX_VALUE;
     private long laggingSinceMs = Long.MAX_VALUE;
@@ -82,6 +83,7 @@ public final class Member {
         }
         probationCount--;
         heartbeat = next;
+        heartbeatReadMs = nowMs;
         boolean hasChanged = next.details() != null && setDetails(next.details(), nowMs);
         if (next.state() == Heartbeat.State.EXITED) {
             markDead("it has exited", nowMs);
@@ -242,6 +244,11 @@ public final class Member {
 
     double getPoints(long nowMs) {
         return score.getPoints(nowMs);
+    }
+
+    /** Returns its wall clock at {@code nowMs}, or 0 if unknown. */
+    long estimateEpochMs(long nowMs) {
+        return heartbeat == null || heartbeat.epochMs() == 0 ? 0 : heartbeat.epochMs() + nowMs - heartbeatReadMs;
     }
 
     long getStalledMs() {

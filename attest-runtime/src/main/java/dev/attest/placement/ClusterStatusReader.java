@@ -151,7 +151,12 @@ public final class ClusterStatusReader {
                 (previous, next) -> next.details() != null
                         ? next
                         : new Heartbeat(
-                                next.worker(), next.uptimeMs(), next.state(), next.stalledMs(), previous.details()));
+                                next.worker(),
+                                next.uptimeMs(),
+                                next.state(),
+                                next.stalledMs(),
+                                previous.details(),
+                                next.epochMs()));
         if (isNew) {
             liveWorkers.add(heartbeat.worker());
         }

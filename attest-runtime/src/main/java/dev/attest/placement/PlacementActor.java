@@ -11,6 +11,7 @@ import dev.attest.membership.MembershipContext;
 import dev.attest.runtime.Actor;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -129,6 +130,11 @@ public final class PlacementActor implements Actor, AutoCloseable {
     /** Returns the number of live workers, as of the last leader heartbeat. */
     public int getWorkerCount() {
         return election.getWorkerCount();
+    }
+
+    /** See {@link Election#getMajorityOffsetMs}. */
+    public OptionalLong getMajorityOffsetMs() {
+        return election.getMajorityOffsetMs();
     }
 
     /** Returns the number of tasks without a caught-up standby, or -1 unless this worker is the coordinator. Thread-safe. */

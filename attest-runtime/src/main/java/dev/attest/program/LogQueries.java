@@ -2,6 +2,7 @@ package dev.attest.program;
 
 import dev.attest.api.Partitioner;
 import dev.attest.log.LogDescription;
+import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,11 @@ public interface LogQueries {
     long getBrokerTimeLowerBoundMs();
 
     Request<Long> requestBrokerTimeMs();
+
+    /** Returns the wall clock on which most workers agree, or else that of {@code ownClock}. */
+    default long getWorkerTimeMs(Clock ownClock) {
+        return ownClock.getEpochMs();
+    }
 
     /** Returns whether the worker is about to stop, and should process only what empties its repartition topics. */
     default boolean isDraining() {

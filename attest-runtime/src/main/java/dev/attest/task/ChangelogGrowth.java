@@ -90,11 +90,12 @@ final class ChangelogGrowth {
             return progress;
         }
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        long workerTimeMs = context.queries().getMajorityClock().getEpochMs();
         context.queries()
                 .getBrokerClock()
                 .estimateTimeMs()
-                .ifPresent(timeMs ->
-                        truncators.forEach(truncator -> truncator.saveSchedule(last.header(), timeMs, attributes)));
+                .ifPresent(timeMs -> truncators.forEach(
+                        truncator -> truncator.saveSchedule(last.header(), timeMs, workerTimeMs, attributes)));
         if (retainedBytes < SAVED_STEP_BYTES) {
             attributes.remove(RETAINED_ATTRIBUTE);
         } else {

@@ -9,6 +9,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
+import dev.attest.membership.MajorityClock;
 import dev.attest.program.LogQueries;
 import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Clock;
@@ -31,6 +32,7 @@ public final class SharedQueries {
     private final LogMonitor monitor;
     private final ControlWriter control;
     private final BrokerClock brokerClock;
+    private final MajorityClock majorityClock;
     private volatile boolean isDraining;
     private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
     private final Map<List<String>, InputOffsets> inputOffsets = new ConcurrentHashMap<>();
@@ -40,6 +42,11 @@ public final class SharedQueries {
         this.log = log;
         this.monitor = monitor;
         brokerClock = new BrokerClock(log, topics, monitor::getDescription, clock);
+        majorityClock = new MajorityClock(clock);
+    }
+
+    public MajorityClock getMajorityClock() {
+        return majorityClock;
     }
 
     BrokerClock getBrokerClock() {
@@ -63,6 +70,11 @@ public final class SharedQueries {
             @Override
             public long getBrokerTimeLowerBoundMs() {
                 return brokerClock.getLowerBoundMs();
+            }
+
+            @Override
+            public long getWorkerTimeMs(Clock ownClock) {
+                return majorityClock.getEpochMs();
             }
 
             @Override

@@ -234,6 +234,7 @@ final class ControlLoop extends Loop {
                 peerAgent.poll(placement::listLiveWorkers);
             }
             scheduleStep(placement.step());
+            context.queries().getMajorityClock().setOffsetMs(placement.getMajorityOffsetMs());
             notifier.poll(placement.getWorkerCount(), context.monitor().getDescription());
             if (context.monitor().getFault() == null) {
                 upgrades.poll(placement::listLiveWorkers);

@@ -38,7 +38,8 @@ class WireFormatTest {
                     "z",
                     2,
                     List.of(COPY.withStall(new Stall(Stall.Cause.INPUT_UNREACHABLE, "d", 3))),
-                    new Reachability(List.of(1), List.of(2))));
+                    new Reachability(List.of(1), List.of(2))),
+            0);
 
     private static Heartbeat createHeartbeat(List<CopyReport> copies) {
         return new Heartbeat(
@@ -46,7 +47,8 @@ class WireFormatTest {
                 10,
                 Heartbeat.State.LEAVING,
                 11,
-                new Heartbeat.Details("n", "z", 2, copies, Reachability.UNKNOWN));
+                new Heartbeat.Details("n", "z", 2, copies, Reachability.UNKNOWN),
+                0);
     }
 
     @Test
@@ -60,7 +62,7 @@ class WireFormatTest {
 
     @Test
     void leaderHeartbeatMatchesFormatVersion1() {
-        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of());
+        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(), 0);
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "020406");
 
         assertThat(leaderHeartbeat.encode(FeatureLevel.LEVEL_1).payload()).isEqualTo(expected);
@@ -70,7 +72,7 @@ class WireFormatTest {
 
     @Test
     void leaderHeartbeatHoldsTermInUpperHalfOfLastInteger() {
-        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 1, 3, List.of());
+        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 1, 3, List.of(), 0);
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "0204" + "8680808020");
 
         assertThat(leaderHeartbeat.encode(FeatureLevel.LEVEL_1).payload()).isEqualTo(expected);
@@ -159,7 +161,7 @@ class WireFormatTest {
 
     @Test
     void leaderHeartbeatHoldsProbedTasksFromLevel2() {
-        LeaderHeartbeat expected = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7));
+        LeaderHeartbeat expected = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7), 0);
 
         assertThat(LeaderHeartbeat.decode(expected.encode(FeatureLevel.LEVEL_2)))
                 .isEqualTo(expected);

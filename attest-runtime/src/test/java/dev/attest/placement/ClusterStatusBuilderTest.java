@@ -46,6 +46,7 @@ class ClusterStatusBuilderTest {
                 0,
                 Heartbeat.State.ACTIVE,
                 0,
-                new Heartbeat.Details(phase.name(), "", 1, List.of(copy), Reachability.UNKNOWN));
+                new Heartbeat.Details(phase.name(), "", 1, List.of(copy), Reachability.UNKNOWN),
+                0);
     }
 }

@@ -28,7 +28,8 @@ class LoadTrackerTest {
                 second * 1_000,
                 Heartbeat.State.ACTIVE,
                 0,
-                new Heartbeat.Details("", "", 1, List.of(copies), Reachability.UNKNOWN)));
+                new Heartbeat.Details("", "", 1, List.of(copies), Reachability.UNKNOWN),
+                0));
         tracker.updateWeights();
     }
 

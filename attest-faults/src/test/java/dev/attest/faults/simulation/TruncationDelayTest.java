@@ -49,6 +49,28 @@ class TruncationDelayTest extends LoadedFleetTestBase {
         assertThat(getLogStart()).as("log start at level 1").isPositive();
     }
 
+    @Test
+    void stepOfTheBrokerClocksDoesNotShortenTheDelay() {
+        startWorkers(1, 0, 1, 0);
+        correctWorkerClockPeriodically();
+        runFor(RESTART_INTERVAL_MS);
+        restartRepeatedly(1);
+
+        environment.cluster().setBrokerClocks(broker -> scheduler.getEpochMs() + 2 * getTruncationDelayMs());
+        restartRepeatedly(RESTARTS_PER_DELAY - 3);
+        assertThat(getLogStart()).isZero();
+
+        restartRepeatedly(RESTARTS_PER_DELAY);
+        assertThat(getLogStart()).isPositive();
+    }
+
+    /** Each simulated process starts with a random offset of its wall clock. */
+    private void correctWorkerClockPeriodically() {
+        FaultSchedule.applyToProcess(
+                fleet.machines().get(0), process -> process.getClock().setEpochOffsetMs(0));
+        scheduler.schedule(10, this::correctWorkerClockPeriodically);
+    }
+
     private void restartRepeatedly(int restartCount) {
         for (int count = 0; count < restartCount; count++) {
             fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(count));

@@ -1,0 +1,46 @@
+package dev.attest.membership;
+
+import dev.attest.runtime.Clock;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The wall clock on which most workers agree, or this worker's if there is none. Thread-safe. */
+public final class MajorityClock {
+    /** Clocks that differ by at most this agree. It is far above the latency of a heartbeat. */
+    private static final long TOLERANCE_MS = 60_000;
+
+    private final Clock clock;
+    private volatile OptionalLong offsetMs = OptionalLong.empty();
+
+    public MajorityClock(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Returns the wall clock on which at least two, and more than half, of {@code members} agree, or 0. */
+    static long findMajorityEpochMs(List<Member> members, long nowMs) {
+        long[] timesMs = members.stream()
+                .mapToLong(member -> member.estimateEpochMs(nowMs))
+                .filter(timeMs -> timeMs != 0)
+                .sorted()
+                .toArray();
+        int quorumSize = Math.max(2, members.size() / 2 + 1);
+        for (int first = 0; first + quorumSize <= timesMs.length; first++) {
+            if (timesMs[first + quorumSize - 1] - timesMs[first] <= TOLERANCE_MS) {
+                return timesMs[first + quorumSize / 2];
+            }
+        }
+        return 0;
+    }
+
+    /** Takes the result of {@link Election#getMajorityOffsetMs}. */
+    public void setOffsetMs(OptionalLong value) {
+        offsetMs = value;
+    }
+
+    public long getEpochMs() {
+        long ownTimeMs = clock.getEpochMs();
+        OptionalLong current = offsetMs;
+        long majorityTimeMs = current.isPresent() ? clock.getMonotonicMs() + current.getAsLong() : ownTimeMs;
+        return Math.abs(majorityTimeMs - ownTimeMs) <= TOLERANCE_MS ? ownTimeMs : majorityTimeMs;
+    }
+}
