@@ -1,5 +1,7 @@
 package dev.attest.control;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.Identity;
@@ -39,6 +41,8 @@ final class IdentityRegistration implements AutoCloseable {
     private @Nullable String fault;
     private @Nullable Agreement handledAgreement;
     private volatile @Nullable Agreement runnableAgreement;
+    private final Set<String> shortenedStores = new HashSet<>();
+    private boolean hasPrecededAgreement;
     private boolean isChecked;
     private boolean isAdmitted;
 
@@ -97,8 +101,8 @@ final class IdentityRegistration implements AutoCloseable {
         Agreement agreement = control.getAgreement();
         if (agreement == null) {
             runnableAgreement = null;
-            proposeFirstDefinition(actual);
-            isAdmitted |= migration != null && migration.isInconclusive() && membership.poll();
+            hasPrecededAgreement = true;
+ proposeFirstDefinition(actual); isAdmitted |= migration != null && migration.isInconclusive() && membership.poll();
             return;
         }
         close();
@@ -186,6 +190,9 @@ final class IdentityRegistration implements AutoCloseable {
         own.stores().values().stream()
                 .filter(store -> agreement.getDefinition().stores().containsKey(store.name()))
                 .forEach(store -> checkWindow(store, agreement.getStoredName(store.name())));
+        own.stores().values().stream()
+                .filter(store -> store.windowSeconds() < agreement.getDefinition().getWindowSeconds(store))
+                .forEach(store -> shortenedStores.add(store.name()));
     }
 
     private void checkWindow(StoreDefinition store, String storedName) {
@@ -241,9 +248,13 @@ final class IdentityRegistration implements AutoCloseable {
                     .filter(definition -> definition.hasStore(store))
                     .mapToLong(definition -> definition.getWindowSeconds(store))
                     .reduce(agreement.getRecordedDefinition().getWindowSeconds(store), Math::min);
-            stores.put(name, new StoreDefinition(name, store.kind(), Math.min(store.windowSeconds(), commonSeconds)));
-        }
-        return stores;
+            boolean staysUnpinned = isUnpinned(name) && !hasPrecededAgreement && !shortenedStores.contains(store.name());
+ stores.put(name, new StoreDefinition(name, store.kind(), staysUnpinned ? 0 : Math.min(store.windowSeconds(), commonSeconds))); } return stores; }
+
+    private boolean isUnpinned(String storedName) {
+        List<Identity> identities = control.getIdentities();
+        return identities.stream().anyMatch(identity -> identity.stores().containsKey(storedName))
+                && Identities.getPinnedWindowSeconds(identities, storedName) == 0;
     }
 
     private void logDifference(Agreement agreement) {

@@ -185,6 +185,24 @@ class DeploymentTest {
     }
 
     @Test
+    void unpinnedWindowOutlastsARestartAndIsPinnedByTheShorterOne() {
+        Application longWindow = defineDeduplication(Duration.ofDays(7));
+        deployment.deploy(longWindow, 0, 1);
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
+            Repin.unpinWindows(log);
+        }
+
+        deployment.deploy(longWindow, 1);
+        deployOneByOne(defineDeduplication(Duration.ofHours(1)));
+        processValue("a", 0);
+        processValue("a", 2);
+
+        assertResults("a", "a");
+        assertThatThrownBy(() -> deployment.deploy(defineDeduplication(Duration.ofMinutes(1)), 0))
+                .hasMessageContaining("has had a window of 3600 s");
+    }
+
+    @Test
     void jobWithoutStoresProcessesNoKeyThatHasMoved() {
         deployment.deploy(FORWARDING, 0);
         deployment.scheduler.runFor(1_000);

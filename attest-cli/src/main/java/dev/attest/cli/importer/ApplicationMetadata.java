@@ -40,8 +40,11 @@ record ApplicationMetadata(ControlView control) {
 
     /** Returns the longest window that the workers have registered. */
     long getWindowSeconds() {
-        return control.getIdentities().stream()
-                .flatMap(identity -> identity.stores().values().stream())
+        // After 'attest recover unpin-windows', only the agreement has it.
+        return Stream.concat(
+                        control.getIdentities().stream().map(ControlRecord.Identity::stores),
+                        Stream.ofNullable(control.getAgreement()).map(agreement -> agreement.getDefinition().stores()))
+                .flatMap(stores -> stores.values().stream())
                 .mapToLong(StoreDefinition::windowSeconds)
                 .max()
                 .orElse(0);
