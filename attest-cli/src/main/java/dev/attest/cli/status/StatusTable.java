@@ -34,17 +34,17 @@ final class StatusTable {
                             + (row.worker().isLeaving() ? ", leaving" : ""),
                     formatPeer(row.worker().peer()));
         }
-        long inputLag = status.tasks().stream()
+        boolean hasUnknownLag = status.tasks().stream().anyMatch(task -> task.inputLag() < 0);
+long inputLag = status.tasks().stream()
                 .mapToLong(task -> Math.max(0, task.inputLag()))
                 .sum();
         return String.format(
                 Locale.ROOT,
-                "%s: %d of %d tasks running on %d workers, input lag %,d%s%s%s%nfeature level %d%s%s%s%n%n%s%n%s",
+                "%s: %d of %d tasks running on %d workers, input lag %s%s%s%s%nfeature level %d%s%s%s%n%n%s%n%s",
                 status.applicationId(),
                 status.countRunningTasks(),
                 status.tasks().size(),
-                status.workers().size(),
-                inputLag,
+                status.workers().size(), String.format(Locale.ROOT, hasUnknownLag ? "unknown (at least %,d)" : "%,d", inputLag),
                 formatCount(status.countStalledTasks(), "task(s) stalled"),
                 formatCount(status.countTasksWithoutStandby(), "task(s) without a caught-up standby"),
                 formatLaggingStandbys(status),

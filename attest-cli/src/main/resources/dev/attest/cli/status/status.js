@@ -30,8 +30,9 @@ function formatNumber(value) {
   return value === null ? "–" : value.toLocaleString("en-US");
 }
 
-function sumLag(tasks) {
-  return tasks.reduce((sum, task) => sum + (task.input_lag ?? 0), 0);
+function formatLag(tasks) {
+  const known = formatNumber(tasks.reduce((sum, task) => sum + (task.input_lag ?? 0), 0));
+  return tasks.some((task) => task.input_lag === null) ? `unknown (at least ${known})` : known;
 }
 
 function formatStandby(standby) {
@@ -82,7 +83,7 @@ function createWorkerCard({ name, worker, tasks }) {
     mark.title = `Task ${task.partition}: ${task.phase}`;
     return mark;
   });
-  const details = [`lag ${formatNumber(sumLag(tasks))}`, ...(name === null ? [] : notes)].filter(Boolean).join(" · ");
+  const details = [`lag ${formatLag(tasks)}`, ...(name === null ? [] : notes)].filter(Boolean).join(" · ");
   const heading = createElement("b", "", name ?? "Unassigned");
   const card = createElement("button", "worker", heading, createElement("small", "", details), ...marks);
   card.addEventListener("click", () => {
@@ -109,7 +110,7 @@ function renderSummary() {
   document.getElementById("application").textContent = latestStatus.application_id;
   document.getElementById("summary").textContent =
     `${formatNumber(runningCount)} of ${formatNumber(tasks.length)} tasks running on ${workers.length} workers · ` +
-    `input lag ${formatNumber(sumLag(tasks))} · ${formatNumber(latestStatus.stalled_tasks)} stalled · ` +
+    `input lag ${formatLag(tasks)} · ${formatNumber(latestStatus.stalled_tasks)} stalled · ` +
     `${formatNumber(latestStatus.tasks_without_standby)} without a caught-up standby · ` +
     `${formatNumber(latestStatus.tasks_without_partitioner)} check no partitioner · ` +
     [`feature level ${latestStatus.feature_level}`, ...latestStatus.pending_changes, `read at ${latestTime}`].join(" · ");

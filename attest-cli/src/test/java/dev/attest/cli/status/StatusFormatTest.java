@@ -57,6 +57,19 @@ class StatusFormatTest {
     }
 
     @Test
+    void doesNotAddAnUnknownLagAsZero() {
+        ClusterStatus cluster = new ClusterStatus(
+                null,
+                List.of(),
+                List.of(new ClusterStatus.Task(0, 0, null, List.of(), null), new ClusterStatus.Task(1, 0, null, List.of(), null)),
+                new UpgradeStatus(2, List.of()),
+                List.of());
+
+        assertThat(StatusTable.formatStatus(StatusView.createView("payments", cluster, partition -> 0L, Map.of(1, 7L))))
+                .contains("input lag unknown (at least 7)");
+    }
+
+    @Test
     void countsATaskWhoseStandbyIsNotPlacedYet() {
         ClusterStatus cluster = new ClusterStatus(
                 null,
