@@ -1,5 +1,12 @@
 package dev.attest.cli.recover;
 
+import dev.attest.log.Log;
+import dev.attest.log.BatchHeader;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import dev.attest.cli.BatchIterator;
+import java.util.ArrayList;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.config.KafkaScope;
 import dev.attest.control.ControlRecord.PendingDeadLetter;
@@ -19,16 +26,25 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Copies a skipped record to a topic that the application does not write. */
+/**
+ * Copies a skipped record to a topic that the application does not write. Commands for one task share a transactional
+ * ID, so each fences the others before it looks for their copy.
+ */
 final class DeadLetterCopy {
     private DeadLetterCopy() {}
 
-    /** Returns once all in-sync replicas have the copy of the first of {@code records}. */
-    static void copyRecord(ConnectionOptions connection, FetchedRecords records, TopicPartition target) {
+    /** Returns once the target of {@code request} has one committed copy of the first of {@code records}. */
+    static void copyRecord(ConnectionOptions connection, Log log, FetchedRecords records, PendingDeadLetter request) {
         ConsumerRecord<byte[], byte[]> source = records.get(0);
+        TopicPartition target = request.target();
+        String transactionalId = connection.createConfig().getApplicationId() + "-dead-letter-" + source.partition();
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.PRODUCER);
-        settings.put("acks", "all");
+        settings.putAll(Map.of("acks", "all", "enable.idempotence", true, "transactional.id", transactionalId));
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            producer.initTransactions();
+            if (listCopyOffsets(connection, request).stream().anyMatch(offset -> isCommitted(log, target, offset))) {
+                return;
+            }
             DeadLetters.writeCopy(
                     source,
                     records.getDefect(),
@@ -42,13 +58,17 @@ final class DeadLetterCopy {
                                     key,
                                     value,
                                     headers)));
+        } catch (ProducerFencedException | InvalidProducerEpochException e) {
+            throw new IllegalStateException(
+                    "another command has fenced transactional ID " + transactionalId + " to copy " + request.decision().record()
+                            + ". 'attest recover' lists the copy while it is missing",
+                    e);
         }
     }
 
-    /** Returns whether an interrupted command has written the copy of {@code request}. */
-    static boolean hasCopy(ConnectionOptions connection, PendingDeadLetter request) {
+    /** Includes aborted copies, because another producer's open transaction would hide a committed one. */
+    private static List<Long> listCopyOffsets(ConnectionOptions connection, PendingDeadLetter request) {
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.CONSUMER);
-        // Another producer's open transaction must not hide the copy.
         settings.putAll(Map.of(
                 "isolation.level",
                 "read_uncommitted",
@@ -57,7 +77,7 @@ final class DeadLetterCopy {
                 "allow.auto.create.topics",
                 false));
         TopicPartition target = request.target();
-        AtomicBoolean isFound = new AtomicBoolean();
+        List<Long> offsets = new ArrayList<>();
         try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             consumer.assign(List.of(target));
             consumer.seek(target, request.targetOffset());
@@ -65,19 +85,30 @@ final class DeadLetterCopy {
             new BlockingScheduling().waitUntil("the end of " + target, () -> {
                 for (ConsumerRecord<byte[], byte[]> copy : consumer.poll(Duration.ofMillis(100))) {
                     if (DeadLetters.isCopyOf(copy, request.decision().record())) {
-                        isFound.set(true);
+                        offsets.add(copy.offset());
                     }
                 }
-                return isFound.get() || consumer.position(target) >= endOffset;
+                return consumer.position(target) >= endOffset;
             });
         }
-        return isFound.get();
+        return offsets;
+    }
+
+    /** The first marker of its producer decides the record at {@code offset}, if it is transactional. */
+    private static boolean isCommitted(Log log, TopicPartition partition, long offset) {
+        BatchIterator batches = new BatchIterator(log, partition, offset, Long.MAX_VALUE);
+        BatchHeader batch = batches.next();
+        long producerId = batch.producerId();
+        while (batch.kind() == BatchHeader.Kind.TRANSACTIONAL || batch.producerId() != producerId) {
+            batch = batches.next();
+        }
+        return batch.kind() != BatchHeader.Kind.ABORT;
     }
 
     private static void sendRecord(KafkaProducer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record) {
         try {
-            producer.send(record).get();
-        } catch (ExecutionException e) {
+            producer.beginTransaction(); producer.send(record).get(); producer.commitTransaction(); } catch (ExecutionException e) {
+ if (e.getCause() instanceof RecordTooLargeException) { producer.abortTransaction(); }
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

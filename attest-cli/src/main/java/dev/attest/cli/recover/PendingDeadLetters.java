@@ -92,6 +92,10 @@ final class PendingDeadLetters {
                 earlier == null ? control.getPosition() : earlier.controlOffset(),
                 target,
                 log.getOffsets(target).join().end());
+        // A copy follows the skip, so this proves that none precedes the request's target offset.
+        if (earlier == null && InputRecords.hasPassed(inputs.readProgress(partition), decision)) {
+            throw new IllegalArgumentException(decision.record() + " was already processed");
+        }
         writer.append(request).join();
         changes.put(partition, request);
     }
@@ -116,9 +120,7 @@ final class PendingDeadLetters {
                             ? " was skipped, but the input no longer has it."
                             : " was processed before the skip."));
         } else {
-            if (changes.containsKey(record.partition()) || !DeadLetterCopy.hasCopy(connection, request)) {
-                DeadLetterCopy.copyRecord(connection, source, request.target());
-            }
+            DeadLetterCopy.copyRecord(connection, log, source, request);
             System.out.println(
                     "Copied " + record + " to topic " + request.target().topic() + ".");
         }

@@ -1,5 +1,12 @@
 package dev.attest.cli.recover;
 
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import dev.attest.execution.DeadLetters;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -31,7 +38,7 @@ class ConcurrentDeadLetterIT {
     Path directory;
 
     @Test
-    @KnownBug("copies of the skipped record")
+    
     void concurrentCommandsCopyARecordOnce() {
         try (LocalCluster cluster =
                         LocalCluster.start(directory.resolve("cluster"), 1, BrokerOptions.createForTests());
@@ -50,7 +57,8 @@ class ConcurrentDeadLetterIT {
                 var writer = new ControlWriter(log, topics.getControl());
                 var firstCommand =
                         new PendingDeadLetters(connection, inputs, new ControlSnapshot(log, topics).getView(), writer);
-                RecordDecision decision =
+                var lateCommand = new PendingDeadLetters(connection, inputs, new ControlSnapshot(log, topics).getView(), writer);
+RecordDecision decision =
                         inputs.createDecision(new RecordId(job.getInputTopic(), 0, offset), RecordDecision.Action.SKIP);
                 firstCommand.addRequest(decision, "letters");
                 writer.append(decision).join();
@@ -59,8 +67,10 @@ class ConcurrentDeadLetterIT {
                         .pollInSameThread()
                         .until(() -> InputRecords.hasPassed(inputs.readProgress(0), decision));
 
+                abortCopy(connection, inputs.findRecord(decision).get(0));
                 job.runCommand("recover", "dead-letter", "--partition=0", "--dead-letter-topic=letters")
-                        .requireExitCode(0);
+ .requireExitCode(0);
+ assertThatThrownBy(() -> lateCommand.addRequest(decision, "letters")).hasMessageContaining("already processed");
                 assertThat(firstCommand.completeRequest(firstCommand.findRequest(0)))
                         .isEqualTo(PendingDeadLetters.Outcome.COPIED);
             }
@@ -69,7 +79,19 @@ class ConcurrentDeadLetterIT {
                             .readTopic("letters", IsolationLevel.READ_COMMITTED))
                     .isNotEmpty()
                     .as("copies of the skipped record")
-                    .hasSize(1);
+                    .hasSize(1); } }
+
+    /** Leaves what a command leaves that is killed before its commit. */
+    private static void abortCopy(ConnectionOptions connection, ConsumerRecord<byte[], byte[]> source) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", connection.getBootstrapServers(), "transactional.id", "killed");
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            DeadLetters.writeCopy(source, null, "aborted", (key, value, headers) -> {
+                var unused = producer.send(new ProducerRecord<>("letters", 0, key, value, headers));
+            });
+            producer.flush();
+            producer.abortTransaction();
         }
     }
 }
