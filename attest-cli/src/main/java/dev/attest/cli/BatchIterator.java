@@ -1,14 +1,15 @@
 package dev.attest.cli;
 
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Log;
 import dev.attest.runtime.BlockingScheduling;
 import java.util.Iterator;
-import dev.attest.log.BatchHeader;
 import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import dev.attest.log.BatchPage;
-import org.apache.kafka.common.TopicPartition;
 import java.util.NoSuchElementException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
 /** Reads the batch headers of one partition with blocking calls, including those of open and aborted transactions. */
 public final class BatchIterator implements Iterator<BatchHeader> {
     private final Log log;

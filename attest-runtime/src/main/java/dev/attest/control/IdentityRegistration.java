@@ -1,7 +1,5 @@
 package dev.attest.control;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.Identity;
@@ -11,8 +9,10 @@ import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,8 @@ final class IdentityRegistration implements AutoCloseable {
         if (agreement == null) {
             runnableAgreement = null;
             hasPrecededAgreement = true;
- proposeFirstDefinition(actual); isAdmitted |= migration != null && migration.isInconclusive() && membership.poll();
+            proposeFirstDefinition(actual);
+            isAdmitted |= migration != null && migration.isInconclusive() && membership.poll();
             return;
         }
         close();
@@ -191,7 +192,8 @@ final class IdentityRegistration implements AutoCloseable {
                 .filter(store -> agreement.getDefinition().stores().containsKey(store.name()))
                 .forEach(store -> checkWindow(store, agreement.getStoredName(store.name())));
         own.stores().values().stream()
-                .filter(store -> store.windowSeconds() < agreement.getDefinition().getWindowSeconds(store))
+                .filter(store ->
+                        store.windowSeconds() < agreement.getDefinition().getWindowSeconds(store))
                 .forEach(store -> shortenedStores.add(store.name()));
     }
 
@@ -248,8 +250,15 @@ final class IdentityRegistration implements AutoCloseable {
                     .filter(definition -> definition.hasStore(store))
                     .mapToLong(definition -> definition.getWindowSeconds(store))
                     .reduce(agreement.getRecordedDefinition().getWindowSeconds(store), Math::min);
-            boolean staysUnpinned = isUnpinned(name) && !hasPrecededAgreement && !shortenedStores.contains(store.name());
- stores.put(name, new StoreDefinition(name, store.kind(), staysUnpinned ? 0 : Math.min(store.windowSeconds(), commonSeconds))); } return stores; }
+            boolean staysUnpinned =
+                    isUnpinned(name) && !hasPrecededAgreement && !shortenedStores.contains(store.name());
+            stores.put(
+                    name,
+                    new StoreDefinition(
+                            name, store.kind(), staysUnpinned ? 0 : Math.min(store.windowSeconds(), commonSeconds)));
+        }
+        return stores;
+    }
 
     private boolean isUnpinned(String storedName) {
         List<Identity> identities = control.getIdentities();

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
@@ -16,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,36 @@ public final class RunningWorkerCheck {
     /** Returns a worker that {@code isRelevant} accepts and that sends a heartbeat during the call. Blocks. */
     public static Optional<WorkerId> findRunningWorker(
             Log log, String applicationId, Predicate<WorkerId> isRelevant, BlockingScheduling scheduling) {
+        return new RunningWorkerCheck(isRelevant).probeTopic(log, applicationId, scheduling);
+    }
+
+    /**
+     * Returns a worker that has a claim, or a recent heartbeat without an exit. It can be running, paused, cut off or
+     * killed, which no duration of silence tells apart. Blocks.
+     */
+    public static Optional<WorkerId> findWorkerWithoutExit(
+            Log log, String applicationId, ControlView control, BlockingScheduling scheduling) {
+        RunningWorkerCheck check = new RunningWorkerCheck(worker -> true);
+        return check.probeTopic(log, applicationId, scheduling)
+                .or(() -> check.workersWithoutExit.stream().findFirst())
+                .or(() -> IntStream.range(0, getTaskCount(applicationId, control))
+                        .mapToObj(control::getTask)
+                        .flatMap(task -> task.claims().stream())
+                        .map(claim -> claim.value().worker())
+                        .findFirst());
+    }
+
+    /** Returns the pinned partition count of the changelog, or 0. */
+    public static int getTaskCount(String applicationId, ControlView control) {
+        String changelog = Topics.createInternal(applicationId).getChangelog();
+        return control.getIdentities().stream()
+                .flatMap(identity -> Stream.ofNullable(identity.topics().get(changelog)))
+                .mapToInt(ControlRecord.PinnedTopic::partitionCount)
+                .max()
+                .orElse(0);
+    }
+
+    private Optional<WorkerId> probeTopic(Log log, String applicationId, BlockingScheduling scheduling) {
         TopicPartition partition = Topics.createInternal(applicationId).getHeartbeat();
         return scheduling
                         .waitForResult(
@@ -49,7 +83,7 @@ public final class RunningWorkerCheck {
                         .topics()
                         .isEmpty()
                 ? Optional.empty()
-                : new RunningWorkerCheck(isRelevant).probePartition(log, partition, scheduling);
+                : probePartition(log, partition, scheduling);
     }
 
     private Optional<WorkerId> probePartition(Log log, TopicPartition partition, BlockingScheduling scheduling) {
@@ -89,9 +123,9 @@ public final class RunningWorkerCheck {
             // The record is a probe or another producer's.
             return;
         }
-        if (heartbeat.state() == Heartbeat.State.EXITED) {
-            workersWithoutExit.remove(heartbeat.worker());
-        } else if (isRelevant.test(heartbeat.worker())) {
+        // The lock on a state directory proves that its earlier processes have ended.
+        workersWithoutExit.removeIf(heartbeat.worker()::hasSameDirectory);
+        if (heartbeat.state() != Heartbeat.State.EXITED && isRelevant.test(heartbeat.worker())) {
             workersWithoutExit.add(heartbeat.worker());
             runningWorker = isNew ? heartbeat.worker() : runningWorker;
         }

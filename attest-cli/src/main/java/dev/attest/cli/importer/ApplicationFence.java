@@ -21,14 +21,26 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
- * Ends the commits of the attest application that a cut-over replaces. Its workers join no consumer group, so a {@link
+ * Ends the commits of the attest application that is replaced or reset. Its workers join no consumer group, so a {@link
  * GroupFence} does not stop one that is paused or cut off.
  */
-final class ApplicationFence {
+public final class ApplicationFence {
     private ApplicationFence() {}
 
+    /** Fences {@code applicationId} for its replacement by the application of {@code config}. */
+    static void fencePredecessor(AttestConfig config, Admin admin, String applicationId, int taskCount) {
+        fenceApplication(
+                config,
+                admin,
+                applicationId,
+                taskCount,
+                "the application has been replaced by a cut-over to " + config.getApplicationId()
+                        + ". Resume it only if that application has not taken over");
+    }
+
     /** Halts each task of {@code applicationId}, and then fences its sessions. A session that claims a task later reads the halt. */
-    static void fenceApplication(AttestConfig config, Admin admin, String applicationId, int taskCount) {
+    public static void fenceApplication(
+            AttestConfig config, Admin admin, String applicationId, int taskCount, String reason) {
         Topics topics = Topics.createInternal(applicationId);
         try (Log log = KafkaLog.connectForWriting(config, topics)) {
             Set<UUID> sessionIds = new HashSet<>();
@@ -36,7 +48,7 @@ final class ApplicationFence {
                     .join()
                     .topics()
                     .isEmpty()) {
-                haltTasks(log, topics, taskCount, config.getApplicationId());
+                haltTasks(log, topics, taskCount, reason);
                 ControlView control = new ControlSnapshot(log, topics).getView();
                 for (int partition = 0; partition < taskCount; partition++) {
                     control.getTask(partition)
@@ -57,11 +69,9 @@ final class ApplicationFence {
         }
     }
 
-    private static void haltTasks(Log log, Topics topics, int taskCount, String successorId) {
+    private static void haltTasks(Log log, Topics topics, int taskCount, String reason) {
         ControlView control = new ControlSnapshot(log, topics).getView();
         ControlWriter writer = new ControlWriter(log, topics.getControl());
-        String reason = "the application has been replaced by a cut-over to " + successorId
-                + ". Resume it only if that application has not taken over";
         waitForAll(
                 "an append to " + topics.getControl(),
                 IntStream.range(0, taskCount)

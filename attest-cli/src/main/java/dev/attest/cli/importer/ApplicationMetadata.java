@@ -43,7 +43,8 @@ record ApplicationMetadata(ControlView control) {
         // After 'attest recover unpin-windows', only the agreement has it.
         return Stream.concat(
                         control.getIdentities().stream().map(ControlRecord.Identity::stores),
-                        Stream.ofNullable(control.getAgreement()).map(agreement -> agreement.getDefinition().stores()))
+                        Stream.ofNullable(control.getAgreement())
+                                .map(agreement -> agreement.getDefinition().stores()))
                 .flatMap(stores -> stores.values().stream())
                 .mapToLong(StoreDefinition::windowSeconds)
                 .max()

@@ -223,7 +223,7 @@ final class Cutover {
     /** After a reset, the exported application has this one's ID. */
     private void fenceApplication(String applicationId) {
         if (!applicationId.equals(tasks.applicationId()) && fencedApplicationIds.add(applicationId)) {
-            ApplicationFence.fenceApplication(config, input.admin(), applicationId, positions.size());
+            ApplicationFence.fencePredecessor(config, input.admin(), applicationId, positions.size());
             output.println("Halted and fenced application " + applicationId + ".");
         }
     }

@@ -1,28 +1,27 @@
 package dev.attest.cli.recover;
 
-import dev.attest.log.Log;
-import dev.attest.log.BatchHeader;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import dev.attest.cli.BatchIterator;
-import java.util.ArrayList;
-import org.apache.kafka.common.errors.ProducerFencedException;
-import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.config.KafkaScope;
 import dev.attest.control.ControlRecord.PendingDeadLetter;
 import dev.attest.execution.DeadLetters;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.FetchedRecords;
+import dev.attest.log.Log;
 import dev.attest.runtime.BlockingScheduling;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -60,8 +59,8 @@ final class DeadLetterCopy {
                                     headers)));
         } catch (ProducerFencedException | InvalidProducerEpochException e) {
             throw new IllegalStateException(
-                    "another command has fenced transactional ID " + transactionalId + " to copy " + request.decision().record()
-                            + ". 'attest recover' lists the copy while it is missing",
+                    "another command has fenced transactional ID " + transactionalId + " to copy "
+                            + request.decision().record() + ". 'attest recover' lists the copy while it is missing",
                     e);
         }
     }
@@ -107,8 +106,13 @@ final class DeadLetterCopy {
 
     private static void sendRecord(KafkaProducer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record) {
         try {
-            producer.beginTransaction(); producer.send(record).get(); producer.commitTransaction(); } catch (ExecutionException e) {
- if (e.getCause() instanceof RecordTooLargeException) { producer.abortTransaction(); }
+            producer.beginTransaction();
+            producer.send(record).get();
+            producer.commitTransaction();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RecordTooLargeException) {
+                producer.abortTransaction();
+            }
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

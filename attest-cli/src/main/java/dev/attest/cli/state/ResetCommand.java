@@ -2,15 +2,19 @@ package dev.attest.cli.state;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
+import dev.attest.cli.importer.ApplicationFence;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlView;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.program.Program;
+import dev.attest.recovery.RunningWorkerCheck;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +55,11 @@ public final class ResetCommand implements Runnable {
     @Nullable
     List<String> givenManagedTopics;
 
+    @Option(
+            names = "--workers-killed",
+            description = "Confirms that the workers which have not announced their exit are dead, and fences them.")
+    boolean areWorkersKilled;
+
     @Override
     public void run() {
         AttestConfig config = connection.createReachableConfig();
@@ -58,6 +67,7 @@ public final class ResetCommand implements Runnable {
         StatusSource.requireStopped(config);
         try (Admin admin = connection.connectAdmin()) {
             List<String> internalTopics = listInternalTopics(admin, config);
+            checkSilentWorkers(admin, config);
             if (mode.isExecution) {
                 deleteGroup(admin, applicationId);
                 // The control topic goes last: while it exists, a worker refuses to start on recreated topics.
@@ -70,6 +80,28 @@ public final class ResetCommand implements Runnable {
             System.out.println(
                     "Input and output topics stay, so the next start repeats the results of all retained input.");
             System.out.println("Before that start, delete " + applicationId + "/ in every worker's state directory.");
+        }
+    }
+
+    private void checkSilentWorkers(Admin admin, AttestConfig config) {
+        String applicationId = config.getApplicationId();
+        try (Log log = KafkaLog.connect(config, applicationId)) {
+            ControlView control = new ControlSnapshot(log, Topics.createInternal(applicationId)).getView();
+            if (!areWorkersKilled) {
+                RunningWorkerCheck.findWorkerWithoutExit(log, applicationId, control, new BlockingScheduling())
+                        .ifPresent(worker -> {
+                            throw new IllegalStateException("worker " + worker + " of application " + applicationId
+                                    + " has not announced its exit, so it can be paused or cut off. Once you have ended"
+                                    + " every worker's process, repeat this command with --workers-killed");
+                        });
+            } else if (mode.isExecution) {
+                ApplicationFence.fenceApplication(
+                        config,
+                        admin,
+                        applicationId,
+                        RunningWorkerCheck.getTaskCount(applicationId, control),
+                        "'attest reset' has begun to delete the application. Stop every worker, and run it again");
+            }
         }
     }
 

@@ -35,7 +35,7 @@ final class StatusTable {
                     formatPeer(row.worker().peer()));
         }
         boolean hasUnknownLag = status.tasks().stream().anyMatch(task -> task.inputLag() < 0);
-long inputLag = status.tasks().stream()
+        long inputLag = status.tasks().stream()
                 .mapToLong(task -> Math.max(0, task.inputLag()))
                 .sum();
         return String.format(
@@ -44,7 +44,8 @@ long inputLag = status.tasks().stream()
                 status.applicationId(),
                 status.countRunningTasks(),
                 status.tasks().size(),
-                status.workers().size(), String.format(Locale.ROOT, hasUnknownLag ? "unknown (at least %,d)" : "%,d", inputLag),
+                status.workers().size(),
+                String.format(Locale.ROOT, hasUnknownLag ? "unknown (at least %,d)" : "%,d", inputLag),
                 formatCount(status.countStalledTasks(), "task(s) stalled"),
                 formatCount(status.countTasksWithoutStandby(), "task(s) without a caught-up standby"),
                 formatLaggingStandbys(status),

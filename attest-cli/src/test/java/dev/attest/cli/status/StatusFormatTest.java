@@ -61,7 +61,9 @@ class StatusFormatTest {
         ClusterStatus cluster = new ClusterStatus(
                 null,
                 List.of(),
-                List.of(new ClusterStatus.Task(0, 0, null, List.of(), null), new ClusterStatus.Task(1, 0, null, List.of(), null)),
+                List.of(
+                        new ClusterStatus.Task(0, 0, null, List.of(), null),
+                        new ClusterStatus.Task(1, 0, null, List.of(), null)),
                 new UpgradeStatus(2, List.of()),
                 List.of());
 

@@ -1,20 +1,14 @@
 package dev.attest.cli.recover;
 
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import java.util.Map;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import dev.attest.execution.DeadLetters;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlWriter;
-import dev.attest.faults.KnownBug;
+import dev.attest.execution.DeadLetters;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.faults.process.Transactions;
 import dev.attest.harness.cluster.BrokerOptions;
@@ -27,8 +21,13 @@ import dev.attest.log.kafka.KafkaLog;
 import dev.attest.program.RecordId;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,7 +37,6 @@ class ConcurrentDeadLetterIT {
     Path directory;
 
     @Test
-    
     void concurrentCommandsCopyARecordOnce() {
         try (LocalCluster cluster =
                         LocalCluster.start(directory.resolve("cluster"), 1, BrokerOptions.createForTests());
@@ -57,8 +55,9 @@ class ConcurrentDeadLetterIT {
                 var writer = new ControlWriter(log, topics.getControl());
                 var firstCommand =
                         new PendingDeadLetters(connection, inputs, new ControlSnapshot(log, topics).getView(), writer);
-                var lateCommand = new PendingDeadLetters(connection, inputs, new ControlSnapshot(log, topics).getView(), writer);
-RecordDecision decision =
+                var lateCommand =
+                        new PendingDeadLetters(connection, inputs, new ControlSnapshot(log, topics).getView(), writer);
+                RecordDecision decision =
                         inputs.createDecision(new RecordId(job.getInputTopic(), 0, offset), RecordDecision.Action.SKIP);
                 firstCommand.addRequest(decision, "letters");
                 writer.append(decision).join();
@@ -69,8 +68,9 @@ RecordDecision decision =
 
                 abortCopy(connection, inputs.findRecord(decision).get(0));
                 job.runCommand("recover", "dead-letter", "--partition=0", "--dead-letter-topic=letters")
- .requireExitCode(0);
- assertThatThrownBy(() -> lateCommand.addRequest(decision, "letters")).hasMessageContaining("already processed");
+                        .requireExitCode(0);
+                assertThatThrownBy(() -> lateCommand.addRequest(decision, "letters"))
+                        .hasMessageContaining("already processed");
                 assertThat(firstCommand.completeRequest(firstCommand.findRequest(0)))
                         .isEqualTo(PendingDeadLetters.Outcome.COPIED);
             }
@@ -79,11 +79,14 @@ RecordDecision decision =
                             .readTopic("letters", IsolationLevel.READ_COMMITTED))
                     .isNotEmpty()
                     .as("copies of the skipped record")
-                    .hasSize(1); } }
+                    .hasSize(1);
+        }
+    }
 
     /** Leaves what a command leaves that is killed before its commit. */
     private static void abortCopy(ConnectionOptions connection, ConsumerRecord<byte[], byte[]> source) {
-        Map<String, Object> settings = Map.of("bootstrap.servers", connection.getBootstrapServers(), "transactional.id", "killed");
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", connection.getBootstrapServers(), "transactional.id", "killed");
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             producer.initTransactions();
             producer.beginTransaction();

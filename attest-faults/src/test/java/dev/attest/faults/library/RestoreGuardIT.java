@@ -56,6 +56,27 @@ class RestoreGuardIT {
     }
 
     @Test
+    void resetRefusesAPausedWorkerUntilTheOperatorConfirmsItsEnd() {
+        try (var application = new MigratingApplication(cluster, directory, "silent", "silent", 1)) {
+            application.startWorker();
+            application.sendPayment(null, "m", "first", 100);
+            assertThat(application.readResults(1)).hasSize(1);
+            application.getWorker().pause();
+
+            assertThat(application.getJob().runCommand("reset", "--execute").requireExitCode(1))
+                    .containsAnyOf("has not announced its exit", "is running");
+            application.getWorker().kill();
+
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .untilAsserted(() -> assertThat(application
+                                    .getJob()
+                                    .runCommand("reset", "--execute", "--workers-killed")
+                                    .output())
+                            .contains("Deleted topic silent-changelog"));
+        }
+    }
+
+    @Test
     void resultsAfterTheGroupOffsetAreNotRepeated() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "unpublished", "unpublished", 1);
                 var target = new MigratingApplication(cluster, directory, "continued", "unpublished", 1)) {

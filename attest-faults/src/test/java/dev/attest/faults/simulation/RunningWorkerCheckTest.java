@@ -2,12 +2,14 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlReader;
 import dev.attest.control.WorkerId;
-import dev.attest.faults.KnownBug;
+import dev.attest.log.Log;
 import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,9 +46,23 @@ class RunningWorkerCheckTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("worker after a pause of 15000 ms")
     void findsAWorkerThatIsSilentForFifteenSeconds() {
-        assertFindsPausedWorker(15_000);
+        pauseWorker(15_000);
+
+        assertThat(findWorkerWithoutExit()).isPresent();
+    }
+
+    @Test
+    void findsAPausedWorkerWhoseHeartbeatsHaveExpired() {
+        pauseWorker(600_000);
+        Log log = environment.cluster().connect();
+        TopicPartition heartbeats = environment.getTopics().getHeartbeat();
+        BlockingScheduling scheduling = createScheduling();
+        long endOffset =
+                scheduling.waitForResult("offsets", log.getOffsets(heartbeats)).end();
+        scheduling.waitForResult("deletion", log.deleteRecords(heartbeats, endOffset));
+
+        assertThat(findWorkerWithoutExit()).isPresent();
     }
 
     @Test
@@ -58,11 +74,15 @@ class RunningWorkerCheckTest extends LoadedFleetTestBase {
         assertThat(findRunningWorker()).isEmpty();
     }
 
-    private void assertFindsPausedWorker(long pauseMs) {
+    private void pauseWorker(long pauseMs) {
         var connection = machine.getProcess().getConnection();
         connection.setPaused(true);
         runFor(500);
         scheduler.schedule(pauseMs, () -> connection.setPaused(false));
+    }
+
+    private void assertFindsPausedWorker(long pauseMs) {
+        pauseWorker(pauseMs);
 
         assertThat(findRunningWorker())
                 .as("worker after a pause of %d ms", pauseMs)
@@ -74,6 +94,23 @@ class RunningWorkerCheckTest extends LoadedFleetTestBase {
                 environment.cluster().connect(),
                 environment.getTopics().applicationId(),
                 worker -> true,
-                new BlockingScheduling(scheduler, () -> scheduler.runFor(5)));
+                createScheduling());
+    }
+
+    private Optional<WorkerId> findWorkerWithoutExit() {
+        Log log = environment.cluster().connect();
+        BlockingScheduling scheduling = createScheduling();
+        try (var control = new ControlReader(log, environment.getTopics().getControl(), scheduling)) {
+            scheduling.waitUntil("the end of the control topic", () -> {
+                control.poll(partition -> {});
+                return control.isCaughtUp();
+            });
+            return RunningWorkerCheck.findWorkerWithoutExit(
+                    log, environment.getTopics().applicationId(), control, scheduling);
+        }
+    }
+
+    private BlockingScheduling createScheduling() {
+        return new BlockingScheduling(scheduler, () -> scheduler.runFor(5));
     }
 }
