@@ -209,6 +209,16 @@ final class FailedRecords implements FailurePolicy {
             return false;
         }
         String signature = FailureClassifier.computeSignature(cause);
+        if (signature == null) {
+            if (!isFailing(record)) {
+                LOGGER.warn(
+                        "Task {}: the failure of {} has neither a stack trace nor a message, so each such record is retried for {} ms. If the JVM has omitted them, run it with -XX:-OmitStackTraceInFastThrow",
+                        partition,
+                        record,
+                        RETRY_TIMEOUT_MS);
+            }
+            return hasTimedOut(record);
+        }
         boolean isPermanent = signatures.containsSignature(signature) || hasTimedOut(record);
         if (isPermanent) {
             signatures.addSignature(signature);

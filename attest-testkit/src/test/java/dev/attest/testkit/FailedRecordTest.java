@@ -166,6 +166,27 @@ class FailedRecordTest {
         assertThat(readLines(driver)).containsExactly("valid=8@0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failureWithoutAStackTraceIsRetriedAfterAnotherOne(boolean hasMessage) {
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(INPUT, task -> record -> {
+                    if (record.requireKey().equals("invalid") || attemptCount.incrementAndGet() <= 3) {
+                        var failure = new IllegalStateException(hasMessage ? record.getValue() : null);
+                        failure.setStackTrace(new StackTraceElement[0]);
+                        throw failure;
+                    }
+                    task.getOutput(OUTPUT).emit(record.getKey(), "");
+                })
+                .build());
+
+        driver.send(INPUT, "invalid", "malformed", 0);
+        driver.send(INPUT, "valid", "unavailable", 0);
+
+        assertThat(driver.readOutput(DEAD_LETTERS)).map(InputRecord::getKey).containsExactly("invalid");
+        assertThat(readLines(driver)).containsExactly("valid=@0");
+    }
+
     @Test
     void impossibleAllocationHaltsOnlyItsTask() {
         TestDriver driver = sendBadRecords(task -> attemptCount.addAndGet(new long[Integer.MAX_VALUE].length));
