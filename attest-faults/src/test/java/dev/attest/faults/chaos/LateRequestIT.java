@@ -16,13 +16,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,29 +46,32 @@ class LateRequestIT {
         brokers = ProxiedCluster.start(directory, 2, BrokerOptions.createForTests());
     }
 
+    @AfterEach
+    void closeRules() {
+        brokers.proxy().closeRules();
+    }
+
     @Test
     void lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone() throws InterruptedException {
         try (PaymentsJob job = createJob("late")) {
             ChildProcess worker = job.startWorker();
             job.startLoad(load -> load.setRate(2500));
             job.waitForRunningTasks(status -> true);
-            // The first commits can be those of the spare producer, which has no later transaction.
             job.checkResults();
-            ProxyRule lateCommit = brokers.proxy().addRule(Action.HOLD_REQUEST, selectRequests(ApiKeys.END_TXN), 1);
+            // The spare producer commits only for arriving tasks, so it may have no later transaction.
+            String clientId = waitForCommitsOfOneProducer(request -> true);
+            Predicate<Request> isOfProducer = request -> request.clientId().equals(clientId);
+            ProxyRule lateCommit = brokers.proxy()
+                    .addRule(
+                            Action.HOLD_REQUEST, selectRequests(ApiKeys.END_TXN).and(isOfProducer), 1);
             waitForMatch(lateCommit);
             // The worker repeats the request on a new connection, and goes on.
             job.checkResults();
             // Kafka accepts the late request as a retry until its producer has had another turn.
-            AtomicInteger commitCount = new AtomicInteger();
-            try (ProxyRule unused = brokers.proxy().addRule(Action.HOLD_REQUEST, request -> {
-                commitCount.addAndGet(selectRequests(ApiKeys.END_TXN).test(request) ? 1 : 0);
-                return false;
-            })) {
-                waitUntil("later commits", () -> commitCount.get() >= 20);
-            }
+            waitForCommitsOfOneProducer(isOfProducer);
 
             Transactions transactions = new Transactions(brokers.cluster(), job.getApplicationId());
-            ProxyRule lateWrite = holdHalfOfATransaction(transactions, job.getOutputTopic());
+            ProxyRule lateWrite = holdHalfOfATransaction(transactions, job.getOutputTopic(), isOfProducer);
             worker.kill();
             releaseAndRequireRefusal(lateCommit);
             assertThat(transactions.hasUncommittedRecords(job.getOutputTopic())).isTrue();
@@ -163,14 +169,39 @@ class LateRequestIT {
         return job;
     }
 
+    /** Returns the client ID of the first producer that sends 20 commit requests which pass {@code filter}. */
+    private static String waitForCommitsOfOneProducer(Predicate<Request> filter) {
+        Map<String, Integer> commitCounts = new ConcurrentHashMap<>();
+        AtomicReference<String> clientId = new AtomicReference<>();
+        try (ProxyRule unused = brokers.proxy().addRule(Action.HOLD_REQUEST, request -> {
+            if (selectRequests(ApiKeys.END_TXN).and(filter).test(request)
+                    && commitCounts.merge(request.clientId(), 1, Integer::sum) == 20) {
+                clientId.compareAndSet(null, request.clientId());
+            }
+            return false;
+        })) {
+            waitUntil("20 commits of one producer", () -> clientId.get() != null);
+        }
+        return clientId.get();
+    }
+
     /** Holds the writes to broker 0 of a transaction that has also written output to broker 1. */
-    private static ProxyRule holdHalfOfATransaction(Transactions transactions, String outputTopic)
+    private static ProxyRule holdHalfOfATransaction(
+            Transactions transactions, String outputTopic, Predicate<Request> isOfProducer)
             throws InterruptedException {
         for (int attempt = 0; attempt < 100; attempt++) {
+            // The first held write is that producer's. The others' writes are held too, so that their transactions
+            // stand still.
+            AtomicBoolean isHolding = new AtomicBoolean();
             ProxyRule writes = brokers.proxy()
                     .addRule(
                             Action.HOLD_REQUEST,
-                            selectRequests(ApiKeys.PRODUCE).and(request -> request.brokerId() == 0));
+                            selectRequests(ApiKeys.PRODUCE)
+                                    .and(request -> request.brokerId() == 0)
+                                    .and(request -> {
+                                        isHolding.compareAndSet(false, isOfProducer.test(request));
+                                        return isHolding.get();
+                                    }));
             waitForMatch(writes);
             // Lets the markers of the previous transaction arrive.
             Thread.sleep(1_000);

@@ -75,6 +75,10 @@ public final class KafkaProxy implements AutoCloseable {
         return addRule(action, filter, Integer.MAX_VALUE);
     }
 
+    public void closeRules() {
+        rules.forEach(ProxyRule::close);
+    }
+
     @Override
     public void close() {
         servers.forEach(KafkaProxy::closeSocket);
