@@ -16,4 +16,13 @@ public interface Handover {
 
     /** Returns whether the other system has written the outputs of the admitted record at {@code offset}. */
     boolean isReplayed(long offset);
+
+    /**
+     * Reports the result that the processor has suppressed for the replayed record at {@code offset}, so that it can be
+     * compared with the committed one. It has no effect if the calling processor then throws.
+     *
+     * @param decision the part of the result that determines the record's effect on the state
+     * @param value the part that reports the state
+     */
+    default void reportReplayedResult(long offset, byte[] decision, byte[] value) {}
 }

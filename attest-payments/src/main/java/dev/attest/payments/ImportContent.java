@@ -23,6 +23,11 @@ public final class ImportContent {
         return scanEntries(value, (merchant, paymentId) -> {}).hasRows;
     }
 
+    /** Returns whether {@code value} has a total. */
+    public static boolean hasTotals(byte[] value) {
+        return scanEntries(value, (merchant, paymentId) -> {}).hasTotals;
+    }
+
     /** Passes the merchant and the payment ID of each seen ID in {@code value} to {@code action}. */
     public static void visitIds(byte[] value, BiConsumer<byte[], byte[]> action) {
         var unused = scanEntries(value, action);
@@ -47,6 +52,7 @@ public final class ImportContent {
     private static final class Scan implements ImportBatch.Visitor {
         private final BiConsumer<byte[], byte[]> idAction;
         private boolean hasRows;
+        private boolean hasTotals;
         private boolean hasHandover;
         private boolean hasFinalHandover;
 
@@ -75,11 +81,13 @@ public final class ImportContent {
         @Override
         public void visitTotal(byte[] merchant, byte[] currency, Total total) {
             hasRows = true;
+            hasTotals = true;
         }
 
         @Override
         public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
             hasRows = true;
+            hasTotals = true;
         }
 
         @Override

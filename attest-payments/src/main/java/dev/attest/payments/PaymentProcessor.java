@@ -76,6 +76,8 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
 
     private void emitResult(InputRecord<byte[], ?> record, byte[] result) {
         if (handover.isReplayed(record.getOffset())) {
+            handover.reportReplayedResult(
+                    record.getOffset(), PaymentResults.extractDecision(result), PaymentResults.extractTotal(result));
             return;
         }
         try {

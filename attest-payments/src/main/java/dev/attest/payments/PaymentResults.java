@@ -1,6 +1,7 @@
 package dev.attest.payments;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,28 @@ public final class PaymentResults {
 
     /** Matches each value of {@link ResultWriter}. The group {@code removed} matches an operator's rejection, {@code misrouted} a partitioner's. */
     public static final Pattern RESULT_PATTERN = Pattern.compile(
-            "\\{\"status\":\"\\w+\",(?:\"payment_id\":\"(?<id>.*)\",\"currency\":\"\\w+\",\"total_minor\":-?\\d+,\"payment_count\":-?\\d+"
+            "\\{\"status\":\"(?:(?<duplicate>duplicate)|\\w+)\",(?:\"payment_id\":\"(?<id>.*)\",\"currency\":\"\\w+\",\"total_minor\":-?\\d+,\"payment_count\":-?\\d+"
                     + "|\"reason\":\"(?:(?<removed>.*by an operator)|(?<misrouted>the merchant is misrouted.*)|.*)\"),\"partition\":(?<partition>\\d{1,9}),\"offset\":(?<offset>\\d{1,18})}",
             Pattern.DOTALL);
 
+    private static final String TOTAL_FIELD = ",\"total_minor\":";
+
     private PaymentResults() {}
+
+    /** Returns the status, the payment ID and the currency of {@code result}. A rejection has only its status, since it changes no state. */
+    public static byte[] extractDecision(byte[] result) {
+        String text = new String(result, StandardCharsets.ISO_8859_1);
+        int totalIndex = text.lastIndexOf(TOTAL_FIELD);
+        return Arrays.copyOf(result, totalIndex >= 0 ? totalIndex : Math.max(0, text.indexOf(',')));
+    }
+
+    /** Returns the total and the payment count of {@code result}, or no bytes for a rejection. */
+    public static byte[] extractTotal(byte[] result) {
+        String text = new String(result, StandardCharsets.ISO_8859_1);
+        int totalIndex = text.lastIndexOf(TOTAL_FIELD);
+        int endIndex = text.indexOf(",\"partition\":", totalIndex);
+        return totalIndex < 0 || endIndex < 0 ? new byte[0] : Arrays.copyOfRange(result, totalIndex, endIndex);
+    }
 
     /** Returns the payment ID of an input's {@code value} with the escapes that its result has, or null if it is invalid. */
     public static @Nullable String parsePaymentId(byte[] value) {

@@ -28,6 +28,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private HandoverState handover;
     private boolean hasHandoverChanged;
     private Runnable handoverCheck = () -> {};
+    private @Nullable ReplayedResults replayedResults;
     private FetchedRecords records = FetchedRecords.EMPTY;
     private int index;
     /** The position before {@link #records}; {@link LogReader#EARLIEST} until the first batch of a new input. */
@@ -107,6 +108,31 @@ final class InputQueue implements Handover, AutoCloseable {
         return offset < handover.endOffset();
     }
 
+    @Override
+    public void reportReplayedResult(long offset, byte[] decision, byte[] value) {
+        Objects.requireNonNull(replayedResults).addResult(offset, decision, value);
+    }
+
+    void setReplayedResults(ReplayedResults results) {
+        replayedResults = results;
+    }
+
+    @Nullable
+    ReplayExpectation getExpectation() {
+        return replayedResults == null ? null : replayedResults.getExpectation();
+    }
+
+    void removeExpectation() {
+        Objects.requireNonNull(replayedResults).removeExpectation();
+        hasHandoverChanged = true;
+        context.wakeup().run();
+    }
+
+    /** Returns whether the next offset is replayed and below {@code endOffset}. */
+    boolean isReplayingBelow(long endOffset) {
+        return getNextOffset() < endOffset && isReplayed(getNextOffset());
+    }
+
     /** {@code check} runs before the handover advances, and can throw to prevent that. */
     void setHandoverCheck(Runnable check) {
         handoverCheck = check;
@@ -129,6 +155,9 @@ final class InputQueue implements Handover, AutoCloseable {
 
     void saveAttributes(Map<String, String> attributes) {
         handover.saveAttribute(partition.topic(), attributes);
+        if (replayedResults != null) {
+            replayedResults.saveAttributes(handover, attributes);
+        }
         if (freshness != null) {
             freshness.saveAttribute(attributes);
         }

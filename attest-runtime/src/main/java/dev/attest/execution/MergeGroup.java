@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class MergeGroup {
     private final InputRunner<?, ?>[] inputs;
     private final PriorityGate[] gates;
+    private final @Nullable ReplayGate replayGate;
     private @Nullable PendingAnswerException wait;
     private long waitStartMs;
 
@@ -25,6 +26,7 @@ final class MergeGroup {
             }
         }
         gates = allGates.toArray(new PriorityGate[0]);
+        replayGate = ReplayGate.createGate(allInputs);
     }
 
     static List<MergeGroup> createGroups(List<InputRunner<?, ?>> inputs) {
@@ -54,6 +56,9 @@ final class MergeGroup {
                     || input.getChecks().getMergeTimeMs() < earliest.getChecks().getMergeTimeMs()) {
                 earliest = input;
             }
+        }
+        if (replayGate != null) {
+            replayGate.checkReplay();
         }
         return earliest != null && pollGates(earliest) ? earliest : null;
     }
@@ -91,6 +96,9 @@ final class MergeGroup {
     }
 
     private boolean pollGates(InputRunner<?, ?> input) {
+        if (replayGate != null && replayGate.isActive()) {
+            return replayGate.admitFirstRecord(input);
+        }
         boolean isAdmitted = true;
         for (PriorityGate gate : gates) {
             isAdmitted &= gate.admitFirstRecord(input);

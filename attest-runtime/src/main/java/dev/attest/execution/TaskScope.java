@@ -104,6 +104,7 @@ final class TaskScope implements TaskContext {
             getAccess().checkAccess();
             requireAttributes("the handover of topic " + topic);
         });
+        handover.setReplayedResults(new ReplayedResults(topic, context.progress(), transaction));
         handoversByTopic.put(topic, handover);
     }
 

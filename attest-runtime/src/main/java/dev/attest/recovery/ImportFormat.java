@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param handoverTest whether a value advances the handover of the main input
  * @param takeoverTest whether a value makes that handover final
+ * @param rowsTest whether a value changes the state
+ * @param totalsTest whether a value changes what later results report
  * @param idReader passes each key and ID that a value marks as seen to the consumer
  * @param markerOffsetReader returns the offset of the last processed marker or -1, given values by store name and key
  */
 public record ImportFormat(
         Predicate<byte[]> handoverTest,
         Predicate<byte[]> takeoverTest,
+        Predicate<byte[]> rowsTest,
+        Predicate<byte[]> totalsTest,
         BiConsumer<byte[], BiConsumer<byte[], byte[]>> idReader,
         ToLongFunction<BiFunction<String, byte[], byte @Nullable []>> markerOffsetReader) {}

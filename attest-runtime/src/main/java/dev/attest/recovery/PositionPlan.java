@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.InputGaps;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans where a halted task continues, so that its state and its results cover the same input. Input that has results but is
- * not in the state is replayed without results. State that is ahead of the results is {@linkplain Rewind rewound}. If neither
+ * not in the state is replayed without results, which the task {@linkplain ReplayExpectation compares}. State that is ahead of the results is {@linkplain Rewind rewound}. If neither
  * is possible, a method throws {@link IllegalStateException} unless the {@link ResultPolicy} accepts the outcome.
  */
 final class PositionPlan {
@@ -103,6 +104,34 @@ final class PositionPlan {
         }
     }
 
+    /** If the task has halted because its replay differs from the results, accepts that or returns to the replay's start. */
+    void resolveFailedReplay() {
+        String topic = ReplayPlanner.findFailedInput(log, partition, progress);
+        if (topic == null) {
+            return;
+        }
+        // The results can name the offsets of a former topic, so a repeated command must not compare them.
+        isMoved |= !isUncertain;
+        if (policy.mayRepeat()) {
+            progress = ReplayExpectation.replaceAttribute(progress, topic, null);
+            return;
+        }
+        rewind = Rewind.findReplayStart(log, new TopicPartition(topic, partition), progress);
+        if (rewind == null) {
+            throw createRefusal("its replay of " + topic + " " + ReplayExpectation.HALT_PHRASE
+                    + ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
+                    + " --repeat-results to accept the replayed state");
+        }
+        progress = rewind.getProgress();
+    }
+
+    /** Follows every move, since it needs the final position in the import topic. */
+    void orderImports() {
+        if (canVerifyReplay() && (isUncertain || ReplayExpectation.isPending(progress))) {
+            progress = ReplayPlanner.orderImports(log, partition, progress);
+        }
+    }
+
     private @Nullable TaskResults findResults() {
         TaskResults task = TaskResults.findResults(log, partition, progress);
         if (task == null && hasDiverged && !wasMoved) {
@@ -176,6 +205,12 @@ final class PositionPlan {
                     "results are missing from offset " + resultsEnd + " of " + topic + ", which no longer has offset "
                             + offset + " to compute them. Pass --skip-results to continue without them");
             setPosition(topic, offset);
+            // The earlier state can be inside a replay, which the task then repeats.
+            progress = ReplayExpectation.replaceAttribute(
+                    progress,
+                    topic,
+                    ReplayExpectation.fromProgress(
+                            Objects.requireNonNull(rewind).getProgress(), topic));
         }
         long offset = FormerPositions.getOffset(progress, topic);
         long startOffset = Math.max(offset, handoverEnd);
@@ -250,28 +285,19 @@ final class PositionPlan {
 
     private void planReplay(TaskResults task, long stateOffset, @Nullable OffsetRange range) {
         String topic = task.input().topic();
-        if (range == null || !hasAttributes()) {
+        if (range == null || !hasAttributes() || !(canVerifyReplay() || policy.mayRepeat())) {
             requireAcceptance(
                     policy.mayRepeat(),
                     "its state ends at offset " + stateOffset + " of " + topic + " and its results at "
                             + task.getEndOffset() + ", but "
                             + (range == null
                                     ? "the input cannot reproduce the results in between"
-                                    : "a replay needs feature level 2")
+                                    : "a replay needs feature level 3 (see 'attest upgrade')")
                             + ". Reseed from a newer disk, or pass --repeat-results to continue with a state that lacks those records");
             return;
         }
-        if (!policy.mayRepeat()) {
-            String hazard = ReplayHazards.findHazard(
-                    log,
-                    partition,
-                    progress,
-                    task.inputs().readRecords(range.start(), range.end(), Integer.MAX_VALUE),
-                    task.results());
-            requireAcceptance(
-                    hazard == null,
-                    "a replay of " + topic + " can give other totals than its results have, because " + hazard
-                            + ". Reseed from a newer disk, or pass --repeat-results to accept the replay");
+        if (canVerifyReplay()) {
+            progress = ReplayPlanner.expectResults(progress, task, range);
         }
         HandoverState handover = InputMoves.getHandover(progress, topic);
         setPosition(topic, range.start());
@@ -287,6 +313,11 @@ final class PositionPlan {
         positions.merge(
                 topic, new InputPosition(offset, -1), (current, next) -> current.offset() == offset ? current : next);
         progress = progress.withPositions(positions);
+    }
+
+    /** A worker of an older release would ignore the {@link ReplayExpectation}. */
+    private boolean canVerifyReplay() {
+        return log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
     }
 
     private boolean hasAttributes() {
@@ -315,7 +346,7 @@ final class PositionPlan {
         }
         log.applyChange(
                 "rewind the state of task " + partition + " to input " + DamagedLog.formatPositions(progress)
-                        + ", so that it writes the missing results",
+                        + ", so that it processes the later input again",
                 () -> {
                     preparation.run();
                     planned.commitState(last, progress);

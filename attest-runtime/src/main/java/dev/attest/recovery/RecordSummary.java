@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.execution.ReplayDigest.ResultHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,12 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputOffset for a result, in the topic that the task read at that time
  * @param isRemoved whether this is a result that an operator has decided, which a replay would not reproduce
- * @param isMisrouted whether this is a rejection by the partitioner
+ * @param resultHash null for an input record
  */
 record RecordSummary(
-        long inputOffset, int keyHash, @Nullable String id, long timestampMs, boolean isRemoved, boolean isMisrouted) {
+        long inputOffset,
+        int keyHash,
+        @Nullable String id,
+        long timestampMs,
+        boolean isRemoved,
+        boolean isDuplicate,
+        @Nullable ResultHash resultHash) {
     RecordSummary(long inputOffset, int keyHash, @Nullable String id, long timestampMs, boolean isRemoved) {
-        this(inputOffset, keyHash, id, timestampMs, isRemoved, false);
+        this(inputOffset, keyHash, id, timestampMs, isRemoved, false, null);
     }
 
     /** Compares the content, not the offsets. A result without an ID can have lost its key and its timestamp. */

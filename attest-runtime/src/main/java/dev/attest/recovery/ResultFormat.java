@@ -3,6 +3,7 @@ package dev.attest.recovery;
 import dev.attest.api.Topic;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param storeNames the stores by which the job is recognised
  * @param auxiliaryInput the job's only other input, which has no results
  * @param resultPattern matches a result's value. It has the groups {@code partition} and {@code offset}, and optionally {@code
- *     id}, {@code removed} and {@code misrouted}. The last two match if an operator or the partitioner has decided the result
+ *     id}, {@code duplicate} and {@code removed}, which matches if an operator has decided the result
  * @param idParser returns the {@code id} of the result for an input's value, or null if it has none
+ * @param decisionExtractor returns the decision of a result, as the job {@linkplain
+ *     dev.attest.api.Handover#reportReplayedResult reports} it
+ * @param valueExtractor returns the reported value of a result
  */
 public record ResultFormat(
         Set<String> storeNames,
         Topic<?, ?> auxiliaryInput,
         ImportFormat imports,
         Pattern resultPattern,
-        Function<byte[], @Nullable String> idParser) {}
+        Function<byte[], @Nullable String> idParser,
+        UnaryOperator<byte[]> decisionExtractor,
+        UnaryOperator<byte[]> valueExtractor) {}

@@ -59,7 +59,9 @@ public final class Resume {
         if (staleHandover != null) {
             throw new IllegalStateException("task " + partition + " stays halted: " + staleHandover);
         }
+        plan.resolveFailedReplay();
         plan.alignResults();
+        plan.orderImports();
         return plan;
     }
 

@@ -3,6 +3,7 @@ package dev.attest.recovery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.ReplayExpectation.PriorityOrder;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -59,35 +60,38 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
                         && !hasUnreadValue(format.handoverTest()));
     }
 
-    /** Returns whether an unread record imports an ID. */
-    boolean hasUnreadIds() {
-        AtomicLong idCount = new AtomicLong();
-        return hasUnreadValue(value -> {
-            format.idReader().accept(value, (key, id) -> idCount.incrementAndGet());
-            return idCount.get() > 0;
-        });
+    /** Returns whether an unread record has rows. */
+    boolean hasUnreadRows() {
+        return hasUnreadValue(format.rowsTest());
     }
 
-    /** Returns the offset of one of {@code inputs} whose ID an unread record can import, or -1. */
-    long findImportedInput(List<RecordSummary> inputs) {
-        Map<Map.Entry<Integer, String>, Long> offsets = new HashMap<>();
-        for (RecordSummary input : inputs) {
-            String id = input.id();
-            if (id != null) {
-                // An ID with an escape differs from its imported form, so it matches every ID of its key.
-                offsets.put(Map.entry(input.keyHash(), id.contains("\\") ? "" : id), input.inputOffset());
+    /**
+     * Orders the unread records and a replay of {@code results}, which are newest first. A record precedes the replay only
+     * if it can explain a duplicate. The task verifies the outcome, so a wrong order causes a halt at worst.
+     */
+    PriorityOrder planOrder(List<RecordSummary> results) {
+        Map<Map.Entry<Integer, String>, RecordSummary> firstResults = new HashMap<>();
+        for (RecordSummary result : results) {
+            if (result.id() != null) {
+                firstResults.put(Map.entry(result.keyHash(), result.id()), result);
             }
         }
-        AtomicLong match = new AtomicLong(-1);
-        Predicate<byte[]> test = value -> {
-            format.idReader().accept(value, (key, id) -> {
-                for (String candidate : List.of("", new String(id, UTF_8))) {
-                    match.set(offsets.getOrDefault(Map.entry(Arrays.hashCode(key), candidate), match.get()));
+        long endOffset = InputProbe.getOffsets(log, partition).end();
+        AtomicLong afterDuplicates = new AtomicLong();
+        AtomicLong firstAccepted = new AtomicLong(endOffset);
+        var unused = hasUnreadRecord(record -> {
+            format.idReader().accept(record.value(), (key, id) -> {
+                RecordSummary result = firstResults.remove(Map.entry(Arrays.hashCode(key), new String(id, UTF_8)));
+                if (result != null && result.isDuplicate()) {
+                    afterDuplicates.set(record.offset() + 1);
+                } else if (result != null) {
+                    firstAccepted.set(record.offset());
                 }
             });
-            return match.get() >= 0;
-        };
-        return hasUnreadValue(test) ? match.get() : -1;
+            return firstAccepted.get() < endOffset || firstResults.isEmpty();
+        });
+        return new PriorityOrder(
+                Math.min(afterDuplicates.get(), firstAccepted.get()), endOffset, !hasUnreadValue(format.totalsTest()));
     }
 
     /**
@@ -128,7 +132,12 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
     }
 
     private boolean hasUnreadValue(Predicate<byte[]> test) {
-        return !createReader(record -> record.value() != null && test.test(record.value()))
+        return hasUnreadRecord(record -> test.test(record.value()));
+    }
+
+    /** Ends at the first match, and skips the records without a value. */
+    private boolean hasUnreadRecord(Predicate<ConsumerRecord<byte[], byte[]>> test) {
+        return !createReader(record -> record.value() != null && test.test(record))
                 .readRecords(isFormer() ? 0 : getOffset(), Long.MAX_VALUE, 1)
                 .isEmpty();
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.InputProgress;
 import java.util.Arrays;
@@ -88,7 +89,10 @@ record TaskResults(TopicPartition input, TopicPartition output, SummaryReader in
                         matcher.group("id"),
                         record.timestamp(),
                         matcher.group("removed") != null,
-                        matcher.group("misrouted") != null)
+                        matcher.group("duplicate") != null,
+                        ReplayDigest.ResultHash.fromResult(
+                                format.decisionExtractor().apply(record.value()),
+                                format.valueExtractor().apply(record.value())))
                 : null;
     }
 
@@ -116,7 +120,7 @@ record TaskResults(TopicPartition input, TopicPartition output, SummaryReader in
         }
     }
 
-    /** Returns whether a replay of {@code records} leads to the state that the last {@code count} results report. */
+    /** Returns whether {@code records} are the inputs of the last {@code count} results, and no operator has removed one. */
     boolean canReplay(List<RecordSummary> records, int count, boolean comparesTimestamps) {
         boolean isMatch = records.size() == count;
         for (int index = 0; isMatch && index < count; index++) {
@@ -124,6 +128,16 @@ record TaskResults(TopicPartition input, TopicPartition output, SummaryReader in
             isMatch = !result.isRemoved() && result.isResultOf(records.get(index), comparesTimestamps);
         }
         return isMatch;
+    }
+
+    /** Adds the last results to {@code digest}, under the offsets of their {@code records}, which {@link #canReplay} has matched. */
+    ReplayDigest addResults(ReplayDigest digest, List<RecordSummary> records) {
+        ReplayDigest sum = digest;
+        for (int index = 0; index < records.size(); index++) {
+            RecordSummary result = results.getRecord(records.size() - 1 - index);
+            sum = sum.addResult(records.get(index).inputOffset(), Objects.requireNonNull(result.resultHash()));
+        }
+        return sum;
     }
 
     /** Returns whether the input retains a record without a result that {@code progress} covers. Its offsets must be current. */

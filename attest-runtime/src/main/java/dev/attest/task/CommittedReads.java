@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.runtime.AbandonedCallError;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
@@ -15,10 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedReads {
     private record Read<T>(BiFunction<StateReader, @Nullable CommitPoint, T> function, CompletableFuture<T> result) {
         void run(TaskStore store, Agreement agreement) {
+            CommitPoint last = store.getLastCommit();
+            if (last != null && ReplayExpectation.isPending(last.header().progress())) {
+                result.completeExceptionally(new IllegalStateException(
+                        "the task replays lost commits; it answers reads once its state matches its results"));
+                return;
+            }
             GuardedReader reader = null;
             try {
                 reader = new GuardedReader(AgreedStores.readCommitted(store, agreement));
-                T value = function.apply(reader, store.getLastCommit());
+                T value = function.apply(reader, last);
                 reader.rethrowStoreFailure();
                 result.complete(value);
             } catch (Throwable e) {

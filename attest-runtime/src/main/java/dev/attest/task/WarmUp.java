@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.changelog.LogDamageException;
 import dev.attest.control.TaskControl;
 import dev.attest.log.LogException;
 import dev.attest.log.PackedRecords;
@@ -137,7 +138,7 @@ public final class WarmUp {
             } else {
                 advanceRun(selection, host);
             }
-        } catch (ProcessingException | LogException e) {
+        } catch (ProcessingException | LogException | LogDamageException e) {
             LOGGER.debug("The warm-up ends early", e);
             cancel();
         } catch (StoreException e) {

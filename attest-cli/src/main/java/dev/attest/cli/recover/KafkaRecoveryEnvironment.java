@@ -137,10 +137,14 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
                 new ImportFormat(
                         ImportContent::hasHandover,
                         ImportContent::hasFinalHandover,
+                        ImportContent::hasRows,
+                        ImportContent::hasTotals,
                         ImportContent::visitIds,
                         ImportContent::readMarkerOffset),
                 PaymentResults.RESULT_PATTERN,
-                PaymentResults::parsePaymentId);
+                PaymentResults::parsePaymentId,
+                PaymentResults::extractDecision,
+                PaymentResults::extractTotal);
     }
 
     @Override

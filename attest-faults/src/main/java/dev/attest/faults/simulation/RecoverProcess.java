@@ -176,10 +176,14 @@ final class RecoverProcess implements RecoveryEnvironment {
                 new ImportFormat(
                         ImportContent::hasHandover,
                         ImportContent::hasFinalHandover,
+                        ImportContent::hasRows,
+                        ImportContent::hasTotals,
                         ImportContent::visitIds,
                         ImportContent::readMarkerOffset),
                 PaymentResults.RESULT_PATTERN,
-                PaymentResults::parsePaymentId);
+                PaymentResults::parsePaymentId,
+                PaymentResults::extractDecision,
+                PaymentResults::extractTotal);
     }
 
     @Override

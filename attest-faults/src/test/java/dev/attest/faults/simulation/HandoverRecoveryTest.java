@@ -92,9 +92,18 @@ class HandoverRecoveryTest extends RecoveryTestBase {
 
     @Test
     void lostTakeoverRepeatsNoResult() {
-        commitReplayStart();
-        appendFinalHandover(0, 0);
-        reseedAndResume();
+        long offset = readDiskCommit().progress().positions().get(input).offset();
+        commitHandover(new HandoverState(0, offset, false));
+        var changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        long keptEndOffset = changelog.getOffsets().end();
+        appendFinalHandover(0, offset);
+        assertThat(countResultsOfOneMoreInput()).isOne();
+        stopWorker();
+        changelog.loseTail(keptEndOffset);
+        machine.setEnabled(true);
+        stopWorker();
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
 
         assertThat(countResultsOfOneMoreInput()).isOne();
     }

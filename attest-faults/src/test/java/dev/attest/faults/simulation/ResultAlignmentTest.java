@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.attest.control.ControlCodec;
-import dev.attest.control.ControlRecord;
-import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.ProducerRecords;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportMarker;
@@ -21,7 +19,6 @@ import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
-import dev.attest.store.StoreDefinition;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -202,7 +199,7 @@ class ResultAlignmentTest extends RecoveryTestBase {
     }
 
     @Test
-    void replayOfAPaymentWhoseIdWasAlsoImportedIsRefused() {
+    void replayOfAPaymentWhoseIdWasImportedLaterIsExact() {
         var payment = readTopic(input).stream()
                 .filter(record -> PaymentResults.parsePaymentId(record.value()) != null)
                 .reduce((first, second) -> second)
@@ -213,17 +210,16 @@ class ResultAlignmentTest extends RecoveryTestBase {
                 payment.key(), PaymentResults.parsePaymentId(payment.value()).getBytes(StandardCharsets.UTF_8), 0);
         appendImport(null, batch);
 
-        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("was also imported");
-        runAction(RecoveryTestBase::reseedTask);
         runAction(RecoveryTestBase::setCopiesAside);
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
     }
 
     @Test
-    void replayOfATimestampThatWasTooFarAheadIsRefused() {
+    void replayOfATimestampThatWasTooFarAheadHalts() {
         var payment = readTopic(input).get(0);
-        for (long timestampMs : new long[] {scheduler.getEpochMs() + 3_660_000, payment.timestamp()}) {
+        long streamTimeMs = readDiskCommit().progress().streamTimeMs();
+        for (long timestampMs : new long[] {streamTimeMs, scheduler.getEpochMs() + 3_660_000}) {
             environment
                     .cluster()
                     .append(new ProducerRecord<>(
@@ -235,29 +231,29 @@ class ResultAlignmentTest extends RecoveryTestBase {
         assertThat(readTopic(OUTPUT).size()).isEqualTo(readTopic(input).size());
         runFor(120_000);
         loseCommits(50);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
 
-        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("over an hour ahead");
+        assertThat(countResultsOfOneMoreInput()).isZero();
+        assertThat(readLastHaltReason()).contains("another status");
     }
 
-    @Test
-    void replayWithALongerWindowIsRefused() {
-        loseCommits(50);
-        var connection = environment.cluster().connect();
-        var control = environment.getTopics().getControl();
-        var pinned = readTopic(control.topic()).stream()
-                .filter(record -> record.value() != null)
-                .map(record -> ControlCodec.decodeValue(record.value()))
-                .filter(ControlRecord.Identity.class::isInstance)
-                .map(ControlRecord.Identity.class::cast)
-                .findFirst()
-                .orElseThrow();
-        var stores = new TreeMap<>(pinned.stores());
-        stores.compute("seen-ids", (name, store) -> new StoreDefinition(name, store.kind(), 2 * store.windowSeconds()));
-        var append = new ControlWriter(connection, control)
-                .append(new ControlRecord.Identity(pinned.clusterId(), pinned.topics(), stores));
-        assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replayWithALongerWindowHaltsAndIsRepeatedWithTheFormerOne(boolean isMirror) {
+        if (isMirror) {
+            mirrorAndReseed(olderDisk, 50, 100, 100);
+            runAction(moveInput(readTopic(OUTPUT).size()));
+        } else {
+            loseCommits(20);
+        }
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        var workload = (PaymentsWorkload) environment.workload();
+        workload.setWindowFactor(100);
 
-        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("window of store");
+        assertThat(countResultsOfOneMoreInput()).isZero();
+        assertThat(readLastHaltReason()).contains("another status");
     }
 
     @Test
@@ -327,7 +323,6 @@ class ResultAlignmentTest extends RecoveryTestBase {
     }
 
     @Test
-    @KnownBug("the total after the replay")
     void importDuringTheReplayChangesNoDecidedPayment() {
         var results = readTopic(OUTPUT);
         int index = IntStream.range(0, results.size())

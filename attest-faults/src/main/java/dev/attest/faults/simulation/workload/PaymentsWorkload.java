@@ -39,7 +39,7 @@ public final class PaymentsWorkload implements Workload {
     private final int taskCount;
     private final int merchantCount;
     private final Map<String, String> merchantsByPrefix = new HashMap<>();
-    private final ApplicationProgram program;
+    private ApplicationProgram program;
     private final Map<Integer, List<Payment>> paymentsByPartition = new HashMap<>();
     private final Set<String> generatedIds = new HashSet<>();
     private int idCount;
@@ -54,7 +54,16 @@ public final class PaymentsWorkload implements Workload {
         this.scheduler = scheduler;
         window = Duration.ofSeconds(1 + scheduler.drawLogUniform(60));
         merchantCount = 1 + (int) scheduler.drawLogUniform(60);
-        program = new ApplicationProgram(Payments.createApplication(INPUT_TOPIC, "totals", window), APPLICATION_ID);
+        program = createProgram(window);
+    }
+
+    private static ApplicationProgram createProgram(Duration window) {
+        return new ApplicationProgram(Payments.createApplication(INPUT_TOPIC, "totals", window), APPLICATION_ID);
+    }
+
+    /** Gives the workers that start from now on {@code factor} times the model's window. */
+    public void setWindowFactor(int factor) {
+        program = createProgram(window.multipliedBy(factor));
     }
 
     @Override

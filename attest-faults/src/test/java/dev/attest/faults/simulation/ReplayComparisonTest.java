@@ -1,0 +1,167 @@
+package dev.attest.faults.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.execution.ReplayExpectation;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Total;
+import dev.attest.recovery.Resume;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** After lost commits, a task writes a new result only if its replay has reproduced the committed ones. */
+class ReplayComparisonTest extends RecoveryTestBase {
+    private static final byte[] MERCHANT = "merchant".getBytes(UTF_8);
+
+    private SimulatedPartition changelog;
+    private SimulatedPartition output;
+    private long keptEndOffset;
+    private long streamTimeMs;
+
+    @BeforeEach
+    void recordKeptCommit() {
+        changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        output = environment.getPartition("totals", 0);
+        keptEndOffset = changelog.getOffsets().end();
+        streamTimeMs = readDiskCommit().progress().streamTimeMs();
+    }
+
+    @Test
+    void importedIdsKeepTheirOrderWithThePayments() {
+        importId("first", streamTimeMs);
+        runWorker();
+        appendPayment("first", 1);
+        appendPayment("second", 10);
+        assertThat(runWorker().get(0)).contains("duplicate");
+        importId("second", streamTimeMs);
+        runWorker();
+        loseCommitsAndResume();
+
+        assertNextTotal(110);
+    }
+
+    @Test
+    void importThatAdvancesStreamTimeExpiresNoReplayedId() {
+        appendPayment("first", 1);
+        runWorker();
+        keptEndOffset = changelog.getOffsets().end();
+        appendPayment("first", 1);
+        runWorker();
+        importId("unrelated", streamTimeMs + 600_000);
+        runWorker();
+        loseCommitsAndResume();
+
+        assertNextTotal(101);
+    }
+
+    @Test
+    void importedTotalPrecedesTheFirstNewResult() {
+        importTotal(1_000);
+        runWorker();
+        appendPayment("first", 1);
+        runWorker();
+        loseCommitsAndResume();
+
+        assertNextTotal(1_101);
+    }
+
+    @Test
+    void lostImportHaltsUntilTheOperatorAcceptsTheState() {
+        importTotal(1_000);
+        runWorker();
+        appendPayment("first", 1);
+        runWorker();
+        environment.getPartition(getImportTopic(), 0).loseTail(0);
+        loseCommitsAndResume();
+
+        assertHaltAndAcceptance("another total", 101);
+    }
+
+    @Test
+    void paymentThatWasMisroutedHaltsUntilTheOperatorAcceptsTheState() {
+        appendPayment("first", 1);
+        runWorker();
+        loseCommits();
+        String result = "{\"status\":\"rejected\",\"reason\":\"the merchant is misrouted; expected partition 1\","
+                + "\"partition\":0,\"offset\":"
+                + environment.getPartition(input, 0).getOffsets().end() + "}";
+        appendPayment("second", 10);
+        environment.cluster().append(new ProducerRecord<>("totals", 0, streamTimeMs, MERCHANT, result.getBytes(UTF_8)));
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertHaltAndAcceptance("another status", 111);
+    }
+
+    @Test
+    void secondLossExtendsAnUnfinishedReplay() {
+        appendPayment("first", 1);
+        runWorker();
+        loseCommitsAndResume();
+        keptEndOffset = changelog.getOffsets().end();
+        appendPayment("second", 10);
+        assertThat(runWorker()).hasSize(1);
+        loseCommitsAndResume();
+
+        assertNextTotal(111);
+    }
+
+    private void assertNextTotal(long expectedTotal) {
+        appendPayment("next", 100);
+        assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":" + expectedTotal + ",");
+        assertThat(ReplayExpectation.isPending(readDiskCommit().progress())).isFalse();
+    }
+
+    private void assertHaltAndAcceptance(String expectedCause, long expectedTotal) {
+        appendPayment("next", 100);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runAction(RecoveryTestBase::resumeTask);
+            assertThat(runWorker()).isEmpty();
+            assertThat(readLastHaltReason()).contains(ReplayExpectation.HALT_PHRASE, expectedCause);
+        }
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT));
+        assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":" + expectedTotal + ",");
+    }
+
+    private void loseCommitsAndResume() {
+        loseCommits();
+        runAction(RecoveryTestBase::resumeTask);
+    }
+
+    private void loseCommits() {
+        changelog.loseTail(keptEndOffset);
+        assertThat(runWorker()).isEmpty();
+        runAction(RecoveryTestBase::setCopiesAside);
+    }
+
+    /** Returns the new results. */
+    private List<String> runWorker() {
+        long endOffset = output.getOffsets().end();
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
+        return output.readCommitted(endOffset).stream()
+                .map(record -> new String(record.value(), UTF_8))
+                .toList();
+    }
+
+    private void appendPayment(String id, long amountMinor) {
+        String value = "{\"payment_id\":\"" + id + "\",\"amount_minor\":" + amountMinor + ",\"currency\":\"EUR\"}";
+        environment.cluster().append(new ProducerRecord<>(input, 0, streamTimeMs, MERCHANT, value.getBytes(UTF_8)));
+    }
+
+    private void importId(String id, long timestampMs) {
+        ImportBatch batch = new ImportBatch();
+        batch.addId(MERCHANT, id.getBytes(UTF_8), timestampMs);
+        appendImport(null, batch);
+    }
+
+    private void importTotal(long totalMinor) {
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal(MERCHANT, "EUR".getBytes(UTF_8), new Total(totalMinor, 1));
+        appendImport(null, batch);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.attest.recovery;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.execution.HandoverState;
+import dev.attest.execution.ReplayExpectation;
+import dev.attest.execution.ReplayExpectation.PriorityOrder;
+import dev.attest.log.OffsetRange;
+import dev.attest.store.InputProgress;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a task's {@link ReplayExpectation} from its committed results and its unread imports. */
+final class ReplayPlanner {
+    private ReplayPlanner() {}
+
+    /**
+     * Returns {@code progress} with the expectation for a replay of {@code range}, whose records after the present
+     * handover have the last results of {@code task}. It extends the expectation of an unfinished replay.
+     */
+    static InputProgress expectResults(InputProgress progress, TaskResults task, OffsetRange range) {
+        String topic = task.input().topic();
+        HandoverState handover = InputMoves.getHandover(progress, topic);
+        ReplayExpectation earlier = ReplayExpectation.fromProgress(progress, topic);
+        long startOffset = Math.max(range.start(), handover.endOffset());
+        if (earlier == null) {
+            // A restore repeats the old application's imports before its replay, so only the decisions are equal.
+            boolean isCutover = !handover.isFinal() || range.start() < startOffset;
+            if (isCutover
+                    && task.canReplay(
+                            readInputs(task, range.start(), range), task.countResultsFrom(range.start()), false)) {
+                startOffset = range.start();
+            }
+            earlier = ReplayExpectation.createEmpty(startOffset, !isCutover);
+        }
+        return ReplayExpectation.replaceAttribute(
+                progress,
+                topic,
+                new ReplayExpectation(
+                        earlier.startOffset(),
+                        range.end(),
+                        earlier.order(),
+                        task.addResults(earlier.expected(), readInputs(task, startOffset, range)),
+                        earlier.actual()));
+    }
+
+    private static List<RecordSummary> readInputs(TaskResults task, long startOffset, OffsetRange range) {
+        return task.inputs().readRecords(startOffset, range.end(), Integer.MAX_VALUE);
+    }
+
+    /**
+     * Returns {@code progress} with the order of the unread imports. Lost commits can have confirmed their rows, so they
+     * precede the first new result even if nothing is replayed.
+     */
+    static InputProgress orderImports(DamagedLog log, int partition, InputProgress progress) {
+        TaskImports imports = TaskImports.findImports(log, partition, progress);
+        TaskResults task = imports != null && (ReplayExpectation.isPending(progress) || imports.hasUnreadRows())
+                ? TaskResults.findResults(log, partition, progress)
+                : null;
+        if (imports == null || task == null) {
+            return progress;
+        }
+        String topic = task.input().topic();
+        HandoverState handover = InputMoves.getHandover(progress, topic);
+        ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, topic);
+        if (expectation == null) {
+            long offset = FormerPositions.getOffset(progress, topic);
+            if (!handover.isFinal() || offset < handover.endOffset()) {
+                return progress;
+            }
+            expectation = ReplayExpectation.createEmpty(offset, true);
+        }
+        PriorityOrder order = imports.planOrder(
+                IntStream.range(0, Math.toIntExact(expectation.expected().count()))
+                        .mapToObj(task.results()::findRecord)
+                        .filter(Objects::nonNull)
+                        .toList());
+        return ReplayExpectation.replaceAttribute(
+                progress,
+                topic,
+                expectation.withOrder(new PriorityOrder(
+                        order.offsetBeforeReplay(),
+                        order.offsetBeforeResults(),
+                        order.comparesValues() && expectation.order().comparesValues())));
+    }
+
+    /** Returns the input whose replay has halted the task, or null. */
+    static @Nullable String findFailedInput(DamagedLog log, int partition, InputProgress progress) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        if (halt == null || !halt.reason().contains(ReplayExpectation.HALT_PHRASE)) {
+            return null;
+        }
+        for (String topic : progress.positions().keySet()) {
+            ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, topic);
+            if (expectation != null && expectation.describeDifference() != null) {
+                return topic;
+            }
+        }
+        return null;
+    }
+}
