@@ -1,5 +1,7 @@
 package dev.attest.changelog;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import dev.attest.control.OutputOffsets;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.LogDescription;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the first markers of one fenced transaction in a task's changelog and in each output that the task wrote. */
 final class MarkerComparison {
-    private final Changelog changelog;
+    private final ChangelogAccess changelog;
+    private final OutputTopics outputs;
     private final TransactionId transaction;
     private final TransactionScan changelogScan;
     private final Map<TopicPartition, OutputIndex.Range> remainingRanges = new LinkedHashMap<>();
@@ -30,6 +33,7 @@ final class MarkerComparison {
     private final List<PackedRecords> abortedOutputs = new ArrayList<>();
     private final List<ProducerRecord<byte[], byte[]>> abortedParts = new ArrayList<>();
     private final List<String> losses = new ArrayList<>();
+    private final Queue<UnindexedRangeSearch> rangeSearches = new ArrayDeque<>();
     private @Nullable Request<LogDescription> outputTopics;
     private @Nullable TransactionScan outputScan;
 
@@ -37,7 +41,8 @@ final class MarkerComparison {
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
 
     /** {@code firstOffset} is that of the transaction's first batch in the changelog. */
-    MarkerComparison(Changelog changelog, TransactionId transaction, long firstOffset) {
+    MarkerComparison(ChangelogAccess changelog, OutputTopics outputs, TransactionId transaction, long firstOffset) {
+ this.outputs = outputs;
         this.changelog = changelog;
         this.transaction = transaction;
         changelogScan = new TransactionScan(
@@ -52,7 +57,8 @@ final class MarkerComparison {
             if (!changelogScan.poll()) {
                 return false;
             }
-            readChangelogRecords();
+            if (transactions.isEmpty()) { readChangelogRecords(); }
+            if (!pollRangeSearches()) { return false; }
             List<String> names = remainingRanges.keySet().stream()
                     .map(TopicPartition::topic)
                     .distinct()
@@ -75,6 +81,16 @@ final class MarkerComparison {
         return true;
     }
 
+    private boolean pollRangeSearches() {
+        while (!rangeSearches.isEmpty() && rangeSearches.element().poll()) {
+            OutputIndex.Range range = rangeSearches.remove().getRange();
+            if (range != null) {
+                remainingRanges.put(range.partition(), range);
+            }
+        }
+        return rangeSearches.isEmpty();
+    }
+
     private void readChangelogRecords() {
         recordMarker(changelog.partition(), changelogScan);
         for (ProducerRecord<byte[], byte[]> record : changelogScan.getRecords()) {
@@ -85,6 +101,12 @@ final class MarkerComparison {
             } else if (changelogScan.hasMarker(BatchHeader.Kind.ABORT)) {
                 outputOffsets = OutputHeader.decodeHeader(record.headers());
                 abortedParts.add(new ProducerRecord<>(record.topic(), record.partition(), null, record.value()));
+            }
+        }
+        if (transactions.isEmpty() && remainingRanges.isEmpty()) {
+            outputs.exclusive().forEach(topic -> rangeSearches.add(new UnindexedRangeSearch(changelog, topic, transaction)));
+            if (!outputs.shared().isEmpty()) {
+                losses.add("or never had the output index for any records in " + outputs.shared());
             }
         }
         transactions.add(transaction);
@@ -150,6 +172,6 @@ final class MarkerComparison {
     }
 
     String describePosition() {
-        return Objects.requireNonNullElse(outputScan, changelogScan).describePosition();
+        return rangeSearches.isEmpty() ? Objects.requireNonNullElse(outputScan, changelogScan).describePosition() : rangeSearches.element().describePosition();
     }
 }

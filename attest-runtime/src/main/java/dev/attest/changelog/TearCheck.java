@@ -1,5 +1,7 @@
 package dev.attest.changelog;
 
+import dev.attest.control.OutputOffsets;
+import dev.attest.store.CommitRecordDecoder;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
 import dev.attest.log.OutputIndex;
@@ -22,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class TearCheck {
     /** {@code lastBatch} decodes the batch that holds the transaction's last {@link OutputIndex}, if it has any. */
     private record Candidate(
-            TransactionId id, long firstOffset, Supplier<List<ConsumerRecord<byte[], byte[]>>> lastBatch) {}
+            TransactionId id, BatchHeader firstBatch, Supplier<List<ConsumerRecord<byte[], byte[]>>> lastBatch) {}
 
-    private final Changelog changelog;
+    private final ChangelogAccess changelog;
+    
     private final long barrierOffset;
     private final BatchScan batches;
     private final Map<Long, Candidate> candidatesByProducerId = new HashMap<>();
@@ -37,12 +40,24 @@ public final class TearCheck {
 
     private @Nullable MarkerComparison comparison;
     private @Nullable Tear tear;
+ private OutputTopics outputs = OutputTopics.UNKNOWN;
+ private boolean hasReadCommit;
 
     /** {@code startOffset} is that of the last commit before the barrier, or 0. A reader has passed the barrier. */
-    public TearCheck(Changelog changelog, long startOffset, long barrierOffset) {
+    public TearCheck(ChangelogAccess changelog, long startOffset, long barrierOffset) {
         this.changelog = changelog;
         this.barrierOffset = barrierOffset;
         batches = new BatchScan(changelog.log(), changelog.partition(), startOffset, changelog.scheduling());
+    }
+
+    /** Also checks transactions without an {@link OutputIndex}, in {@code topics}. Precedes {@link #poll}. */
+    public void includeUnindexed(OutputTopics topics) {
+        outputs = topics;
+    }
+
+    /** Returns whether the check has read a committed transaction from its first batch, so that no earlier one matters. */
+    boolean hasReadCommit() {
+        return hasReadCommit;
     }
 
     /** Advances the check, and returns whether it has ended. */
@@ -54,7 +69,7 @@ public final class TearCheck {
         while (tear == null && !suspects.isEmpty()) {
             if (comparison == null) {
                 var last = Objects.requireNonNull(suspects.lastEntry());
-                comparison = new MarkerComparison(changelog, last.getValue(), last.getKey());
+                comparison = new MarkerComparison(changelog, outputs, last.getValue(), last.getKey());
             }
             if (!comparison.poll()) {
                 return false;
@@ -97,28 +112,34 @@ public final class TearCheck {
             candidatesByProducerId.remove(batch.producerId());
             readMarker(open, batch);
         } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL && batch.baseOffset() < barrierOffset) {
-            long firstOffset = open == null ? batch.baseOffset() : open.firstOffset();
+            BatchHeader firstBatch = open == null ? batch : open.firstBatch();
             candidatesByProducerId.put(
                     batch.producerId(),
-                    new Candidate(batch.getTransactionId(), firstOffset, () -> page.decodeRecords(batch)));
+                    new Candidate(batch.getTransactionId(), firstBatch, () -> page.decodeRecords(batch)));
         }
     }
 
     private void readMarker(Candidate candidate, BatchHeader marker) {
+        long firstOffset = candidate.firstBatch().baseOffset();
         OutputIndex index = null;
+        boolean isUnindexedCommit = false;
         for (ConsumerRecord<byte[], byte[]> record : candidate.lastBatch().get()) {
+            // The writer of an output header requests no commit before its index is acknowledged.
+            isUnindexedCommit = !outputs.exclusive().isEmpty() && isLastPart(record)
+                    && (marker.kind() == BatchHeader.Kind.COMMIT || OutputHeader.decodeHeader(record.headers()).equals(OutputOffsets.EMPTY));
             index = OutputIndex.decodeRecord(changelog.partition(), record.key(), record.value());
         }
         if (marker.kind() == BatchHeader.Kind.COMMIT) {
-            lastCommittedOffset = Math.max(lastCommittedOffset, candidate.firstOffset());
+            lastCommittedOffset = Math.max(lastCommittedOffset, firstOffset);
+ hasReadCommit |= candidate.firstBatch().baseSequence() == 0;
         }
         // A coordinator that was elected before the transaction began writes markers only for a replicated decision.
         // A worker's repair of a skipped marker does not raise the producer epoch, and repeats an old coordinator
         // epoch.
-        if (index != null
-                && (marker.coordinatorEpoch() != index.coordinatorEpoch()
-                        || marker.producerEpoch() != candidate.id().producerEpoch() + 1)) {
-            suspects.put(candidate.firstOffset(), candidate.id());
-        }
+        if (isUnindexedCommit || (index != null && (marker.coordinatorEpoch() != index.coordinatorEpoch()
+                        || marker.producerEpoch() != candidate.id().producerEpoch() + 1))) { suspects.put(firstOffset, candidate.id()); } }
+
+    private static boolean isLastPart(ConsumerRecord<byte[], byte[]> record) {
+        return record.key() == null && record.value() != null && CommitRecordDecoder.isLastPart(record.value());
     }
 }

@@ -25,7 +25,7 @@ final class TransactionScan {
     private long recordEndOffset;
     private BatchHeader.@Nullable Kind marker;
 
-    TransactionScan(Changelog changelog, TransactionId transaction, OutputIndex.Range range) {
+    TransactionScan(ChangelogAccess changelog, TransactionId transaction, OutputIndex.Range range) {
         this.transaction = transaction;
         this.range = range;
         batches = new BatchScan(changelog.log(), range.partition(), range.searchOffset(), changelog.scheduling());

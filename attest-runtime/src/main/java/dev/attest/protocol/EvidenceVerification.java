@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.changelog.OutputTopics;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.LostCommitCheck;
@@ -138,20 +139,28 @@ public final class EvidenceVerification {
         return last != null && last.offset() > barrier.getOffset();
     }
 
+    /** Requires a copy that has passed its barrier. */
+    OutputTopics classifyOutputs() {
+        CommitPoint last = follower.getCopy().getLastCommit();
+        InputProgress progress = last == null ? InputProgress.INITIAL : last.header().progress();
+        // With another partition count than the tasks', records go to the partition of their key's hash.
+        List<String> exclusive = outputEndRequests.keySet().stream()
+                .filter(topic -> monitor.getChangelog().getPartitionCount()
+                        == OutputPartitionCounts.selectCount(topic, getTopicId(topic), monitor.getPinnedPartitionCount(topic), progress))
+                .toList();
+        return new OutputTopics(
+                exclusive, program.getTopics().outputs().stream().filter(topic -> !exclusive.contains(topic)).toList());
+    }
+
+    private UUID getTopicId(String topic) {
+        return Objects.requireNonNull(monitor.getDescription().topics().get(topic)).id();
+    }
+
     private LostCommitCheck startCheck(PassedBarrier barrier) {
         CommitPoint last = follower.getCopy().getLastCommit();
-        InputProgress progress =
-                last == null ? InputProgress.INITIAL : last.header().progress();
-        // With another partition count than the tasks', records go to the partition of their key's hash.
-        outputEnds = outputEndRequests.entrySet().stream()
-                .map(entry -> new LostCommitCheck.OutputEnd(
-                        entry.getKey(),
-                        Objects.requireNonNull(monitor.getDescription().topics().get(entry.getKey()))
-                                .id(),
-                        entry.getValue().getResult()))
-                .filter(end -> monitor.getChangelog().getPartitionCount()
-                        == OutputPartitionCounts.selectCount(
-                                end.topic(), end.topicId(), monitor.getPinnedPartitionCount(end.topic()), progress))
+        outputEnds = classifyOutputs().exclusive().stream()
+                .map(topic -> new LostCommitCheck.OutputEnd(
+                        topic, getTopicId(topic), Objects.requireNonNull(outputEndRequests.get(topic)).getResult()))
                 .toList();
         LostCommitCheck started = new LostCommitCheck(
                 changelog,

@@ -163,8 +163,7 @@ public final class Verifier {
         if (tearCheck == null) {
             CommitPoint last = follower.getCopy().getLastCommit();
             tearCheck = new TearCheck(changelog, last == null ? 0 : last.offset(), passed.getOffset());
-        }
-        if (!tearCheck.poll()) {
+ tearCheck.includeUnindexed(evidence.classifyOutputs()); } if (!tearCheck.poll()) {
             waitFor(tearCheck.describeWait());
             return false;
         }

@@ -93,6 +93,16 @@ public final class CommitRecordDecoder {
                 : 0;
     }
 
+    /** Returns whether {@code part} begins like the last part of a record. */
+    public static boolean isLastPart(byte[] part) {
+        ByteReader input = new ByteReader(part);
+        try {
+            return FormatVersion.findByNumber(input.readByte()) != null && input.readVarInt() >= 0 && input.readVarInt() == 0;
+        } catch (CorruptionException e) {
+            return false;
+        }
+    }
+
     private Decoded decodeBody(FormatVersion version, ByteReader input, long offset) {
         try {
             return new Decoded(EncodedCommitRecord.decode(version, input, offset, names), offset);

@@ -88,13 +88,26 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tearOfAnOlderReleaseLosesNoResult(boolean isChangelogAborted) {
+        assertTearOfAnOlderReleaseIsRepaired(isChangelogAborted);
+    }
+
+    /** Without an output index, nothing attributes the records of a shared partition to tasks. */
     @Test
-    @KnownBug("input offsets of the results of task 0")
-    void tearOfAnOlderReleaseLosesNoResult() {
+    @KnownBug("input offsets of the results of task")
+    void tearOfAnOlderReleaseInASharedPartitionLosesNoResult() {
+        taskCount = 2;
+        assertTearOfAnOlderReleaseIsRepaired(/* isChangelogAborted= */ false);
+    }
+
+    private void assertTearOfAnOlderReleaseIsRepaired(boolean isChangelogAborted) {
         startWorkers(1, 0, taskCount, 10_000);
         environment.cluster().setOmittingOutputIndexes(true);
-        stopWorkerAtConflict(false, partition -> !isChangelog(partition));
-        environment.cluster().setOmittingOutputIndexes(false);
+        environment.cluster().setOmittingChangelogHeaders(true);
+ runFor(2_000);
+ stopWorkerAtConflict(false, partition -> isChangelog(partition) == isChangelogAborted); environment.cluster().setOmittingOutputIndexes(false);environment.cluster().setOmittingChangelogHeaders(false);
         restartWorker();
 
         assertOneResultPerInput();

@@ -68,6 +68,7 @@ public final class SimulatedCluster {
     private long maxMarkerDelayMs = 5;
     private long tombstoneRetentionMs = Long.MAX_VALUE;
     private boolean isOmittingOutputIndexes;
+ private boolean isOmittingChangelogHeaders;
 
     public SimulatedCluster(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -298,6 +299,11 @@ public final class SimulatedCluster {
     public void setOmittingOutputIndexes(boolean isOmitting) {
         isOmittingOutputIndexes = isOmitting;
     }
+
+    /** Lets writers drop the headers of changelog records, which releases before 0.3.0 do not have. */
+    public void setOmittingChangelogHeaders(boolean value) { isOmittingChangelogHeaders = value; }
+
+    boolean isOmittingChangelogHeaders() { return isOmittingChangelogHeaders; }
 
     boolean isOmittingOutputIndexes() {
         return isOmittingOutputIndexes;

@@ -124,7 +124,8 @@ final class SimulatedWriter implements TransactionWriter {
             outputs.forEach(records::add);
             outputCount = records.size();
             changelogCount = changelog.size();
-            records.addAll(changelog);
+            changelog.forEach(record -> records.add(cluster.isOmittingChangelogHeaders()
+ ? new ProducerRecord<>(record.topic(), record.partition(), record.key(), record.value()) : record));
             records.addAll(indexer.createIndexes(listIndexedTasks(), coordinatorEpoch));
         }
 

@@ -1,0 +1,13 @@
+package dev.attest.changelog;
+
+import org.apache.kafka.common.TopicPartition;
+import dev.attest.log.Log;
+import dev.attest.runtime.Scheduling;
+/** One task's changelog partition, for a caller that needs no reader. */
+public interface ChangelogAccess {
+    TopicPartition partition();
+
+    Log log();
+
+    Scheduling scheduling();
+}
