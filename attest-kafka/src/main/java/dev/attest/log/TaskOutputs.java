@@ -1,5 +1,6 @@
 package dev.attest.log;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -9,8 +10,9 @@ import org.apache.kafka.common.TopicPartition;
  *
  * @param recordCounts the number of its records by output partition
  * @param repairedTransactions the torn transactions whose aborted records the share repeats
+ * @param receiptOrigin null unless the commit must wait for a {@link WriteReceipt}
  */
 public record TaskOutputs(
         TopicPartition changelog,
         Map<TopicPartition, Integer> recordCounts,
-        List<TransactionId> repairedTransactions) {}
+        List<TransactionId> repairedTransactions, WriteReceipt.@Nullable Origin receiptOrigin) {}

@@ -48,7 +48,7 @@ class OutputIndexTest {
     @ParameterizedTest
     @CsvSource({"999, true", "1000, false", "1100, false", "1101, true"})
     void searchOffsetThatIsTooHighOrDistantIsCorrected(long firstOffset, boolean isCorrected) {
-        List<TaskOutputs> tasks = List.of(new TaskOutputs(CHANGELOG, Map.of(OUTPUT, 2), List.of()));
+        List<TaskOutputs> tasks = List.of(new TaskOutputs(CHANGELOG, Map.of(OUTPUT, 2), List.of(), null));
         indexer.createCorrections(tasks, 0, Map.of(OUTPUT, 1_000L));
 
         assertThat(listRanges(indexer.createIndexes(tasks, 0)))
@@ -62,7 +62,7 @@ class OutputIndexTest {
         Map<TopicPartition, Integer> counts = new HashMap<>();
         IntStream.range(0, 2_048).forEach(index -> counts.put(new TopicPartition("out", index), 1));
 
-        var records = indexer.createIndexes(List.of(new TaskOutputs(CHANGELOG, counts, List.of())), 0);
+        var records = indexer.createIndexes(List.of(new TaskOutputs(CHANGELOG, counts, List.of(), null)), 0);
 
         assertThat(records).allMatch(record -> record.value().length < 500);
         assertThat(listRanges(records))

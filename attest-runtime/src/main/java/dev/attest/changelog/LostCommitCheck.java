@@ -1,5 +1,7 @@
 package dev.attest.changelog;
 
+import java.util.Optional;
+import dev.attest.log.WriteReceipt;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
@@ -25,7 +27,7 @@ public final class LostCommitCheck {
     private final Changelog changelog;
     private final @Nullable CommitPoint last;
     private final ControlRecord.Baseline baseline;
-    private final Map<TopicPartition, OrphanResultSearch> searches = new LinkedHashMap<>();
+    private final Map<TopicPartition, OrphanResultSearch> searches = new LinkedHashMap<>(); private @Nullable ReceiptCheck receiptCheck;
 
     /**
      * Creates the check of a changelog that ends with {@code last}.
@@ -55,14 +57,33 @@ public final class LostCommitCheck {
         return baseline;
     }
 
-    /** Describes a commit that the task's group {@code offsets} name and the changelog lacks, or returns null. */
+    /** Returns whether the comparison of the changelog with the task's {@link WriteReceipt} in {@code offsets} has ended. */
+    public boolean pollReceipt(Map<TopicPartition, PublishedOffset> offsets, UUID changelogId) {
+        if (receiptCheck == null) {
+            receiptCheck = Optional.ofNullable(offsets.get(changelog.partition()))
+                    .flatMap(WriteReceipt::decodeOffset)
+                    .filter(receipt -> receipt.origin().changelogId().equals(changelogId)
+                            && receipt.origin().generation() >= baseline.generation()
+                            && (last == null || receipt.offset() > last.offset()))
+                    .map(receipt -> new ReceiptCheck(changelog, receipt))
+                    .orElse(null);
+        }
+        return receiptCheck == null || receiptCheck.poll();
+    }
+
+    private Optional<String> findReceiptEvidence() {
+        return Optional.ofNullable(receiptCheck).map(ReceiptCheck::describeLoss)
+                .map(loss -> changelog.partition() + " has lost " + loss + ", which the consumer group names. " + describeLogEnd());
+    }
+
+    /** Describes what the task's group {@code offsets} name and the changelog lacks, or returns null, after {@link #pollReceipt}. */
     public @Nullable String findGroupEvidence(Map<TopicPartition, PublishedOffset> offsets, UUID changelogId) {
         return PublishedCommit.streamCommits(offsets)
                 .filter(commit -> commit.generation() >= baseline.generation()
                         && commit.isMissingFrom(changelogId, last == null ? null : last.header()))
                 .max(Comparator.comparingLong(PublishedCommit::sequence))
                 .map(commit -> changelog.partition() + " has lost commit " + commit.sequence() + " (hash "
-                        + commit.hash() + "), which the consumer group names. " + describeLogEnd())
+                        + commit.hash() + "), which the consumer group names. " + describeLogEnd()).or(this::findReceiptEvidence)
                 .orElse(null);
     }
 

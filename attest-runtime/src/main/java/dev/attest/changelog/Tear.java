@@ -32,6 +32,6 @@ public record Tear(
     }
 
     public TaskOutputs describeOutputs() {
-        return new TaskOutputs(changelog, outputs.countByPartition(), transactions);
+        return new TaskOutputs(changelog, outputs.countByPartition(), transactions, null);
     }
 }

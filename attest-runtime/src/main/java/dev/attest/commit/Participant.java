@@ -1,5 +1,7 @@
 package dev.attest.commit;
 
+import java.util.Set;
+import dev.attest.log.WriteReceipt;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
 import dev.attest.store.CommitRecord;
@@ -43,6 +45,9 @@ public interface Participant {
     /** Takes what the task has staged, or returns null if it has nothing that may be committed. */
     @Nullable
     Share seal();
+
+    /** Returns null unless a share with records in {@code outputs} needs a {@link WriteReceipt}. */
+    default WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) { return null; }
 
     /** Precedes {@link #onCommitted}. The last commit of {@code writer} has this participant's outputs. */
     default void onOutputsCommitted(TransactionWriter writer) {}

@@ -62,8 +62,8 @@ final class Transaction {
                     tasks.add(share.repair());
                 } else if (!own.isEmpty()) {
                     ProducerRecord<byte[], byte[]> part = share.parts().get(0);
-                    tasks.add(new TaskOutputs(
-                            new TopicPartition(part.topic(), part.partition()), own.countByPartition(), List.of()));
+                    Map<TopicPartition, Integer> recordCounts = own.countByPartition();
+tasks.add(new TaskOutputs(new TopicPartition(part.topic(), part.partition()), recordCounts, List.of(), participant.findReceiptOrigin(recordCounts.keySet())));
                 }
                 outputs.add(own);
                 parts.addAll(share.parts());

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.UUID;
 import dev.attest.api.Partitioner;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
@@ -231,8 +232,9 @@ public final class ControlReader implements ControlView, AutoCloseable {
 
     @Override
     public ControlRecord.@Nullable Baseline getBaseline(int partition) {
-        return visible.getBaseline(partition);
-    }
+        return visible.getBaseline(partition); }
+
+@Override public boolean isOutputShared(UUID topicId) { return visible.isOutputShared(topicId); }
 
     @Override
     public Roster getRoster() {

@@ -167,8 +167,10 @@ public sealed interface ControlRecord {
      * @param generation grows when an operator resumes the task, which supersedes the group offsets of lower generations
      * @param outputs while the commit with {@code commitHash} is the last one, the results below these offsets are no evidence
      */
-    record Baseline(int partition, long generation, CommitHash commitHash, OutputOffsets outputs)
-            implements ControlRecord {}
+    record Baseline(int partition, long generation, CommitHash commitHash, OutputOffsets outputs) implements ControlRecord {}
+
+    /** Precedes a task's first result in another task's partition of the topic, whose results are then no evidence. It has no tombstone. */
+    record SharedOutput(UUID topicId) implements ControlRecord {}
 
     /**
      * Removes all but {@code hashes} from a {@link CandidateSet}. It has no tombstone.

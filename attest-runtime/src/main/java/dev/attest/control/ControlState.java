@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.UUID;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Halt;
@@ -37,7 +38,7 @@ public final class ControlState implements ControlView {
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
     private final Set<ControlRecord.PartitionerRevocation> revocations = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, ControlRecord.Baseline> baselines = new ConcurrentHashMap<>();
+    private final Map<Integer, ControlRecord.Baseline> baselines = new ConcurrentHashMap<>(); private final Set<UUID> sharedOutputIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, CandidateSet> candidateSets = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.PendingDeadLetter> pendingDeadLetters = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
@@ -185,7 +186,7 @@ public final class ControlState implements ControlView {
             raiseFeatureLevel(level.level());
         } else if (record instanceof ControlRecord.PartitionerRevocation revocation) {
             revocations.add(revocation);
-        } else if (record instanceof ControlRecord.Baseline baseline) {
+        } else if (record instanceof ControlRecord.SharedOutput output) { sharedOutputIds.add(output.topicId()); } else if (record instanceof ControlRecord.Baseline baseline) {
             baselines.merge(
                     baseline.partition(),
                     baseline,
@@ -254,8 +255,9 @@ public final class ControlState implements ControlView {
 
     @Override
     public ControlRecord.@Nullable Baseline getBaseline(int partition) {
-        return baselines.get(partition);
-    }
+        return baselines.get(partition); }
+
+@Override public boolean isOutputShared(UUID topicId) { return sharedOutputIds.contains(topicId); }
 
     @Override
     public Roster getRoster() {

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.UUID;
 import dev.attest.api.Partitioner;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
@@ -38,7 +39,10 @@ public interface ControlView {
         return null;
     }
 
-    /** Returns whether the task can have keys that contradict {@code hash}, even if it has reported that hash. */
+    /** Returns whether the topic has a {@link ControlRecord.SharedOutput}. */
+default boolean isOutputShared(UUID topicId) { return false; }
+
+/** Returns whether the task can have keys that contradict {@code hash}, even if it has reported that hash. */
     default boolean isPartitionerRevoked(int partition, Partitioner hash) {
         return true;
     }

@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import java.util.stream.Stream;
 import dev.attest.changelog.OutputTopics;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
@@ -27,11 +28,13 @@ public final class EvidenceVerification {
     enum Status {
         PENDING,
         ENDED,
-        /** A later owner has committed. */
+        /** A later owner has committed, or an output has become shared. */
         OBSOLETE
     }
 
-    private final Follower follower;
+    private static final long CONTROL_POLL_INTERVAL_MS = 20;
+
+private final Follower follower;
     private final Changelog changelog;
     private final Program program;
     private final LogMonitor monitor;
@@ -40,7 +43,7 @@ public final class EvidenceVerification {
     private final Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
     private final Map<String, Request<Long>> outputEndRequests = new TreeMap<>();
     private List<LostCommitCheck.OutputEnd> outputEnds = List.of();
-    private @Nullable LostCommitCheck check;
+    private List<Request<Long>> sharedOutputAppends = List.of(); private @Nullable Request<Long> controlEndAfterFinding; private @Nullable LostCommitCheck check;
     private @Nullable String finding;
     private @Nullable Request<Long> endAfterFinding;
     private boolean hasEnded;
@@ -54,13 +57,13 @@ public final class EvidenceVerification {
         this.ownership = ownership;
         changelog = follower.getChangelog();
         changelogId = monitor.getChangelog().id();
-        List<TopicPartition> inputs = program.getTopics().inputs().stream()
+        List<TopicPartition> partitions = Stream.concat(program.getTopics().inputs().stream(), Stream.of(changelog.partition().topic()))
                 .map(topic -> new TopicPartition(topic, changelog.partition().partition()))
                 .toList();
         groupOffsets = new Request<>(
-                "read the consumer group's offsets of " + inputs,
+                "read the consumer group's offsets of " + partitions,
                 changelog.scheduling(),
-                () -> changelog.log().fetchPublishedOffsets(inputs));
+                () -> changelog.log().fetchPublishedOffsets(partitions));
     }
 
     /** Requires that all earlier claims are fenced, so that these ends cover each of their results. */
@@ -103,9 +106,9 @@ public final class EvidenceVerification {
                 return Status.PENDING;
             }
             awaited = "the offsets of the consumer group";
-            if (!groupOffsets.poll()) {
-                return Status.PENDING;
-            }
+            if (!groupOffsets.poll() || !check.pollReceipt(groupOffsets.getResult(), changelogId)) { return Status.PENDING; }
+            awaited = "the record of its shared outputs on the control topic";
+            if (!sharedOutputAppends.stream().allMatch(Request::poll)) { return Status.PENDING; }
             finding = check.findOutputEvidence();
             finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
             if (finding == null) {
@@ -120,11 +123,23 @@ public final class EvidenceVerification {
         if (!endAfterFinding.poll() || follower.getPosition() < endAfterFinding.getResult()) {
             return Status.PENDING;
         }
-        if (hasLaterCommit(barrier)) {
-            return Status.OBSOLETE;
+        awaited = "the end of the control topic";
+        if (!pollControlEnd()) { return Status.PENDING; }
+        if (hasLaterCommit(barrier) || outputEnds.stream().anyMatch(end -> ownership.control().isOutputShared(end.topicId()))) { return Status.OBSOLETE;
         }
         hasEnded = true;
         return Status.ENDED;
+    }
+
+    /** A result can be that of another task, whose {@link ControlRecord.SharedOutput} is below this end. */
+    private boolean pollControlEnd() {
+        TopicPartition control = program.getTopics().getControl();
+        if (controlEndAfterFinding == null) {
+            controlEndAfterFinding = new Request<>("find the end of " + control, changelog.scheduling(), () -> changelog.log().getHighWatermark(control));
+        }
+        ownership.control().expediteReads();
+        changelog.scheduling().scheduleStep(CONTROL_POLL_INTERVAL_MS);
+        return controlEndAfterFinding.poll() && ownership.control().getPosition() >= controlEndAfterFinding.getResult();
     }
 
     /** Throws {@link LogDamageException} if the changelog has lost commits. Requires {@link Status#ENDED}. */
@@ -158,7 +173,16 @@ public final class EvidenceVerification {
 
     private LostCommitCheck startCheck(PassedBarrier barrier) {
         CommitPoint last = follower.getCopy().getLastCommit();
-        outputEnds = classifyOutputs().exclusive().stream()
+        OutputTopics outputs = classifyOutputs();
+        sharedOutputAppends = outputs.shared().stream()
+                .filter(monitor.getDescription().topics()::containsKey)
+                .map(this::getTopicId)
+                .filter(topicId -> !ownership.control().isOutputShared(topicId))
+                .map(topicId -> new Request<>("record the shared output with topic ID " + topicId, changelog.scheduling(),
+                        () -> ownership.writer().append(new ControlRecord.SharedOutput(topicId))))
+                .toList();
+        outputEnds = outputs.exclusive().stream()
+                .filter(topic -> !ownership.control().isOutputShared(getTopicId(topic)))
                 .map(topic -> new LostCommitCheck.OutputEnd(
                         topic, getTopicId(topic), Objects.requireNonNull(outputEndRequests.get(topic)).getResult()))
                 .toList();

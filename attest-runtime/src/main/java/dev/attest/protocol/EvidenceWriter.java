@@ -1,5 +1,9 @@
 package dev.attest.protocol;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.attest.log.WriteReceipt;
+import dev.attest.control.ControlView;
 import dev.attest.changelog.LostCommitCheck;
 import dev.attest.changelog.OutputHeader;
 import dev.attest.commit.Participant;
@@ -21,13 +25,12 @@ import org.apache.kafka.common.header.Header;
 public final class EvidenceWriter {
     private final TopicPartition changelog;
     private final UUID changelogId;
-    private final long generation;
+    private final long generation; private final ControlView control;
     private final Map<TopicPartition, UUID> outputIds = new HashMap<>();
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
 
     EvidenceWriter(
-            TopicPartition changelog, UUID changelogId, long generation, List<LostCommitCheck.OutputEnd> outputEnds) {
-        this.changelog = changelog;
+            TopicPartition changelog, UUID changelogId, long generation, List<LostCommitCheck.OutputEnd> outputEnds, ControlView control) { this.control = control; this.changelog = changelog;
         this.changelogId = changelogId;
         this.generation = generation;
         for (LostCommitCheck.OutputEnd end : outputEnds) {
@@ -39,6 +42,17 @@ public final class EvidenceWriter {
     /** Returns offsets above all results that the task has committed. */
     OutputOffsets getOutputOffsets() {
         return outputOffsets;
+    }
+
+    /** Returns null if results in each of {@code outputs} would show the loss of their commit. */
+    public WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) {
+        for (TopicPartition output : outputs) {
+            UUID topicId = outputIds.get(output);
+            if (topicId == null || control.isOutputShared(topicId)) {
+                return new WriteReceipt.Origin(changelogId, generation);
+            }
+        }
+        return null;
     }
 
     /** Notes the results of the task's transaction, which {@code writer} has just committed. */

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.stream.Stream;
+import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LostCommitCheck;
@@ -38,7 +40,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 last,
                 last == null ? OutputOffsets.EMPTY : readOutputOffsets(source, partition, last),
                 control.getBaseline(partition));
-        List<TopicPartition> candidates = new ArrayList<>();
+        List<TopicPartition> candidates = new ArrayList<>(List.of(source.openChangelog(partition).partition()));
 
         for (var topic : description.topics().entrySet()) {
             TopicPartition name = new TopicPartition(topic.getKey(), partition);
@@ -54,10 +56,12 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         scheduling.waitUntil("the outputs of task " + partition, () -> check.pollSearches(isFenced));
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
-        LostCommits evidence = new LostCommits(
+        UUID changelogId = source.getIdentity(partition).changelogTopicId();
+scheduling.waitUntil("the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
+LostCommits evidence = new LostCommits(
                 check.findOutputEvidence(),
                 check.findGroupEvidence(
-                        groupOffsets, source.getIdentity(partition).changelogTopicId()));
+                        groupOffsets, changelogId));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null
                         || Objects.equals(
@@ -95,8 +99,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 "the consumer group's offsets", log.getSource().getLog().fetchPublishedOffsets(candidates));
         ControlRecord.Baseline previous = log.getControl().getBaseline(partition);
         // The group's generation is the higher one after a loss of the control topic.
-        long generation = PublishedCommit.streamCommits(groupOffsets)
-                .mapToLong(PublishedCommit::generation)
+        long generation = Stream.concat(PublishedCommit.streamCommits(groupOffsets).map(PublishedCommit::generation), groupOffsets.values().stream().flatMap(offset -> WriteReceipt.decodeOffset(offset).stream()).map(receipt -> receipt.origin().generation())).mapToLong(Long::longValue)
                 .reduce(previous == null ? 0 : previous.generation(), Math::max);
         CommitHeader last = log.findLastCommit(partition);
         log.readBack(log.getControlWriter()

@@ -1,5 +1,7 @@
 package dev.attest.task;
 
+import java.util.Set;
+import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.ChainMonitor;
 import dev.attest.changelog.Changelog;
@@ -364,7 +366,9 @@ final class ActiveTask implements Participant {
     }
 
     @Override
-    public void onOutputsCommitted(TransactionWriter writer) {
+    public WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) { return state.getEvidenceWriter().findReceiptOrigin(outputs); }
+
+    @Override public void onOutputsCommitted(TransactionWriter writer) {
         state.getEvidenceWriter().updateOutputOffsets(writer);
     }
 

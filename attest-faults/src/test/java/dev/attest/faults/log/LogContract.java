@@ -1,5 +1,7 @@
 package dev.attest.faults.log;
 
+import dev.attest.log.WriteReceipt;
+import dev.attest.log.TaskOutputs;
 import static dev.attest.faults.log.LogFixture.PARTITION_COUNT;
 import static dev.attest.faults.log.LogFixture.createRecord;
 import static dev.attest.faults.log.LogFixture.encode;
@@ -119,7 +121,23 @@ abstract class LogContract {
     }
 
     @Test
-    void batchHeadersIdentifyTransactionsAndTheirProducers() {
+    void commitStoresItsWriteReceiptInTheGroup() {
+        // The first offset commit of a cluster creates the offsets topic.
+        publishedOffsetsAreReadBackWithTheirMetadata();
+        TopicPartition changelog = fixture.getChangelog(0);
+        TopicPartition output = fixture.getOutput(1);
+        var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3);
+
+        fixture.waitFor(openWriter(UUID.randomUUID()).commit(List.of(createRecord(output, "result")), List.of(createRecord(changelog, "commit")),
+                List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), origin))));
+
+        PublishedOffset published = fixture.waitFor(log.fetchPublishedOffsets(List.of(changelog))).get(changelog);
+        BatchHeader index = fixture.waitFor(log.readBatches(changelog, 1)).batches().get(0);
+        assertThat(published.offset()).isEqualTo(-1);
+        assertThat(WriteReceipt.decodeOffset(published)).contains(new WriteReceipt(origin, index.getTransactionId(), 1));
+    }
+
+    @Test void batchHeadersIdentifyTransactionsAndTheirProducers() {
         TopicPartition output = fixture.getOutput(0);
         TransactionWriter writer = openWriter(UUID.randomUUID());
         fixture.waitFor(fixture.commit(writer, "1"));

@@ -216,8 +216,8 @@ class UnreplicatedCoordinatorIT {
                         .toList(),
                 List.of(createRecord(changelog, "2")),
                 List.of(
-                        new TaskOutputs(fixture.getInput(0), Map.of(output, 1), List.of()),
-                        new TaskOutputs(changelog, Map.of(output, 2), List.of()))));
+                        new TaskOutputs(fixture.getInput(0), Map.of(output, 1), List.of(), null),
+                        new TaskOutputs(changelog, Map.of(output, 2), List.of(), null))));
         loseDecisionAfterChangelogMarker(heldCommit::close, writer::close);
         getResult(admin.fenceProducers(List.of(fixture.topics.getTransactionalId(sessionId)))
                 .all());

@@ -1,5 +1,10 @@
 package dev.attest.faults.simulation;
 
+import java.util.function.Predicate;
+import java.util.List;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.recovery.Resume;
+import dev.attest.task.PhaseName;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.KnownBug;
@@ -20,18 +25,39 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
 
     @Test
     void groupShowsTheLoss() {
-        assertThat(countRepeatedResults(/* isGroupLagging= */ false)).isZero();
+        assertThat(countRepeatedResults(topic -> false)).isZero();
+    }
+
+    @Test
+    void noResultRepeatsWhileTheGroupLags() {
+        assertThat(countRepeatedResults(this::isInput)).as("repeated results").isZero();
+        assertThat(fleet.listCopies(0)).singleElement().satisfies(copy -> assertThat(copy.verdict().reason()).contains("has lost the record of"));
+    }
+
+    @Test
+    void resumeSupersedesTheReceipt() {
+        assertThat(countRepeatedResults(this::isInput)).isZero();
+
+        assertThat(new RecoverProcess(environment, fleet, new History(environment.workload(), 2), fleet.machines().get(0).getDisk())
+                .runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.REPEAT))).isTrue();
+        runFor(20_000);
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
+    private boolean isInput(String topic) {
+        return environment.getTopics().inputs().contains(topic);
     }
 
     @Test
     @KnownBug("repeated results")
-    void noResultRepeatsWhileTheGroupLags() {
-        assertThat(countRepeatedResults(/* isGroupLagging= */ true))
+    void noResultRepeatsAfterTheGroupLosesItsReceiptToo() { assertThat(countRepeatedResults(topic -> true))
                 .as("repeated results")
                 .isZero();
     }
 
-    private int countRepeatedResults(boolean isGroupLagging) {
+    /** The group keeps its offsets from before the lost commit in the topics that {@code isOffsetStale} selects. */
+private int countRepeatedResults(Predicate<String> isOffsetStale) {
         startWorkers(1, 0, 2, 5_000);
         producer.stop();
         runFor(10_000);
@@ -47,9 +73,7 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
 
         machine.replaceDisk(earlierDisk);
         changelog.loseTail(earlierEnd);
-        if (isGroupLagging) {
-            environment.cluster().getGroupOffsets().putAll(earlierOffsets);
-        }
+        earlierOffsets.forEach((partition, offset) -> { if (isOffsetStale.test(partition.topic())) { environment.cluster().getGroupOffsets().put(partition, offset); } });
         runFor(20_000);
         return countResults() - resultCount;
     }

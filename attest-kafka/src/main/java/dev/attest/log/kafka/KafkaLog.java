@@ -74,7 +74,7 @@ public final class KafkaLog implements Log {
     private final FenceWarmUp fenceWarmUp;
     private final ClusterInspector inspector;
     private final PartitionCountCheck partitionCounts;
-    private final OffsetPublisher offsetPublisher;
+    private final OffsetPublisher offsetPublisher; private final ReceiptPublisher receiptPublisher;
     private final PublishedOffsetLookup publishedOffsets;
     private final ProducerQuota quota = new ProducerQuota();
     private final Map<String, Appender> appenders = new HashMap<>();
@@ -112,7 +112,7 @@ public final class KafkaLog implements Log {
         inspector = new ClusterInspector(requests);
         partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION, PARTITION_COUNT_CONNECTION);
         publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
-        offsetPublisher = new OffsetPublisher(
+        receiptPublisher = new ReceiptPublisher(requests, publishedOffsets, topics.applicationId()); offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
     }
 
@@ -223,8 +223,7 @@ public final class KafkaLog implements Log {
                                 () -> new TransactionalProducer(
                                         settings.createWriterSettings(topics.getTransactionalId(producerId)),
                                         throttle,
-                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE)),
-                                listTransactionalTopics()));
+                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE), receiptPublisher), listTransactionalTopics()));
     }
 
     @Override

@@ -41,7 +41,7 @@ final class OffsetPublisher {
         pending.putAll(offsets);
         if (!isInFlight && !pending.isEmpty()) {
             isInFlight = true;
-            OffsetCommitRequest.Builder request = createRequest();
+            OffsetCommitRequest.Builder request = createRequest(groupId, pending);
             pending.clear();
             var unused =
                     loop.execute(coordinator, policy, request).whenComplete((result, error) -> finishRequest(error));
@@ -56,9 +56,9 @@ final class OffsetPublisher {
         }
     }
 
-    private OffsetCommitRequest.Builder createRequest() {
+    static OffsetCommitRequest.Builder createRequest(String groupId, Map<TopicPartition, PublishedOffset> offsets) {
         Map<String, OffsetCommitRequestTopic> topics = new HashMap<>();
-        pending.forEach((partition, offset) -> topics.computeIfAbsent(
+        offsets.forEach((partition, offset) -> topics.computeIfAbsent(
                         partition.topic(), name -> new OffsetCommitRequestTopic().setName(name))
                 .partitions()
                 .add(new OffsetCommitRequestPartition()

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.WriteReceipt;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorRoute;
@@ -54,7 +55,7 @@ final class PublishedOffsetLookup implements RequestType<List<TopicPartition>, M
     }
 
     /** Gives true if the topic may not be described. */
-    private CompletableFuture<Boolean> hasOffsetsTopic() {
+    CompletableFuture<Boolean> hasOffsetsTopic() {
         return hasReachedCoordinator
                 ? CompletableFuture.completedFuture(true)
                 : loop.call(
@@ -97,11 +98,8 @@ final class PublishedOffsetLookup implements RequestType<List<TopicPartition>, M
             for (TopicPartition partition : partitions) {
                 var result = Objects.requireNonNull(results.get(partition));
                 Errors.forCode(result.errorCode()).maybeThrow();
-                if (result.committedOffset() >= 0) {
-                    offsets.put(
-                            partition,
-                            new PublishedOffset(
-                                    result.committedOffset(), Objects.requireNonNullElse(result.metadata(), "")));
+                var published = new PublishedOffset(result.committedOffset(), Objects.requireNonNullElse(result.metadata(), ""));
+if (published.offset() >= 0 || WriteReceipt.decodeOffset(published).isPresent()) { offsets.put(partition, published);
                 }
             }
             return offsets;

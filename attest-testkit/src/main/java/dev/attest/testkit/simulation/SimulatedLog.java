@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks forward each outcome to the future that the caller holds.
 public final class SimulatedLog implements Log {
     static final long DELIVERY_TIMEOUT_MS = 3_000;
-    private static final Route GROUP_ROUTE = new Route(Route.Kind.ADMIN, "group");
+    static final Route GROUP_ROUTE = new Route(Route.Kind.ADMIN, "group");
 
     private record Append(ProducerRecord<byte[], byte[]> record, CompletableFuture<Long> result) {}
 

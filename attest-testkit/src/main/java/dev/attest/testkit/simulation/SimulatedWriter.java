@@ -1,5 +1,6 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.WriteReceipt;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LogException;
 import dev.attest.log.MarkerCheck;
@@ -202,11 +203,16 @@ final class SimulatedWriter implements TransactionWriter {
 
         private void sendCommitRequest() {
             if (records.addAll(indexer.createCorrections(listIndexedTasks(), coordinatorEpoch, firstOffsets))) {
-                start();
-                return;
-            }
-            sendRequest(
-                    id.getRoute(),
+                start(); return; }
+            var receipts = WriteReceipt.createOffsets(listIndexedTasks(), Objects.requireNonNull(transactionId), changelog -> Objects.requireNonNull(lastOffsets.get(changelog)));
+            if (receipts.isEmpty()) { endTransaction(); return; }
+            sendRequest(SimulatedLog.GROUP_ROUTE, SimulatedLog.DELIVERY_TIMEOUT_MS, () -> {
+                cluster.getGroupOffsets().putAll(receipts);
+                return true;
+            }, this::endTransaction);
+        }
+
+        private void endTransaction() { sendRequest( id.getRoute(),
                     SimulatedConnection.NO_TIMEOUT,
                     () -> id.commit(epoch, number) ? true : null,
                     this::confirmCommit);

@@ -1,5 +1,9 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
+import dev.attest.log.WriteReceipt;
+import dev.attest.log.TransactionId;
 import dev.attest.log.BatchSource;
 import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
@@ -59,11 +63,11 @@ public final class TransactionalProducer implements AutoCloseable {
     private final BrokerConnections connections;
     private final CoordinatorClient coordinator;
     private final ProducerThrottle throttle;
-    private final BatchSender sender;
+    private final BatchSender sender; private final ReceiptSink receiptSink;
     private final OutputIndexer indexer = new OutputIndexer(MAX_SEARCH_DISTANCE);
     private final Set<TopicPartition> addedPartitions = new HashSet<>();
     private @Nullable ProducerEpoch epoch;
-    private long replicationNanos;
+    private long replicationNanos; private volatile boolean isPublishingReceipts;
     private volatile @Nullable CommitConfirmation confirmation;
 
     /** A leader epoch of the transaction log from before the next transaction's records, or -1. */
@@ -71,7 +75,7 @@ public final class TransactionalProducer implements AutoCloseable {
 
     /** {@code batchLimits} returns the {@code max.message.bytes} of a topic. */
     public TransactionalProducer(
-            Map<String, Object> settings, ProducerThrottle throttle, ToIntFunction<String> batchLimits) {
+            Map<String, Object> settings, ProducerThrottle throttle, ToIntFunction<String> batchLimits, ReceiptSink receiptSink) { this.receiptSink = receiptSink;
         this.throttle = throttle;
         Map<String, Object> complete = new HashMap<>(settings);
         complete.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
@@ -147,7 +151,8 @@ public final class TransactionalProducer implements AutoCloseable {
         if (isThrottled()) {
             return "throttled by a Kafka quota (producer_byte_rate or request_percentage)";
         }
-        String reason = coordinator.getWaitReason();
+        if (isPublishingReceipts) { return "waiting for the consumer group's coordinator to store a write receipt"; }
+String reason = coordinator.getWaitReason();
         CommitConfirmation markers = confirmation;
         if (reason == null && markers != null) {
             reason = markers.getWaitReason();
@@ -206,7 +211,7 @@ public final class TransactionalProducer implements AutoCloseable {
         }
         long addedMs = BrokerConnections.getNowMs();
         sender.sendAll(writes.values());
-        Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
+        Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current); publishReceipts(tasks, ranges, current);
         long sentMs = BrokerConnections.getNowMs();
         epoch = endTransaction(current, ranges, batches);
         Timings timings = new Timings(
@@ -219,6 +224,20 @@ public final class TransactionalProducer implements AutoCloseable {
         long[] changelogOffsets = findLastOffsets(
                 Stream.concat(changelogRecords.stream(), indexes.stream()).toList(), writes);
         return new Offsets(Arrays.copyOf(changelogOffsets, changelogRecords.size()), ranges, timings);
+    }
+
+    private void publishReceipts(List<TaskOutputs> tasks, Map<TopicPartition, WrittenRange> ranges, ProducerEpoch transaction) throws InterruptedException {
+        var receipts = WriteReceipt.createOffsets(tasks, new TransactionId(transaction.producerId(), transaction.epoch()),
+                changelog -> Objects.requireNonNull(ranges.get(changelog)).lastOffset());
+        if (receipts.isEmpty()) { return; }
+        isPublishingReceipts = true;
+        try {
+            receiptSink.publishReceipts(receipts).get();
+        } catch (ExecutionException e) {
+            throw new CompletionException(e);
+        } finally {
+            isPublishingReceipts = false;
+        }
     }
 
     /** Sends the output indexes that the offsets of {@code writes} call for, and returns the ranges of all records. */

@@ -1,0 +1,55 @@
+package dev.attest.log;
+
+import org.apache.kafka.common.TopicPartition;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.LinkedHashMap;
+import java.util.function.ToLongFunction;
+/**
+ * States that a changelog partition has acknowledged a record of {@code transaction} at {@code offset}. A writer stores it in
+ * the consumer group before it commits results in a partition that tasks share, because those cannot show which changelog
+ * has lost their commit.
+ */
+public record WriteReceipt(Origin origin, TransactionId transaction, long offset) {
+    private static final String PREFIX = "attest-receipt:1;";
+    private static final Pattern METADATA_PATTERN = Pattern.compile(
+            PREFIX + "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12});(\\d{1,18});(\\d{1,18});(\\d{1,9});(\\d{1,18})");
+    /** Kafka's value for a missing offset, for which tools report no lag. */
+    private static final long NO_OFFSET = -1;
+
+    /** The changelog's topic ID, and the generation of the task's baseline. */
+    public record Origin(UUID changelogId, long generation) {}
+
+    /** Returns the group offsets that {@code tasks} need, given the transaction's last offset in each changelog partition. */
+    public static Map<TopicPartition, PublishedOffset> createOffsets(
+            List<TaskOutputs> tasks, TransactionId transaction, ToLongFunction<TopicPartition> lastOffsets) {
+        Map<TopicPartition, PublishedOffset> offsets = new LinkedHashMap<>();
+        for (TaskOutputs task : tasks) {
+            Origin origin = task.receiptOrigin();
+            if (origin != null) {
+                offsets.put(task.changelog(), new WriteReceipt(origin, transaction, lastOffsets.applyAsLong(task.changelog())).encodeOffset());
+            }
+        }
+        return offsets;
+    }
+
+    private PublishedOffset encodeOffset() {
+        return new PublishedOffset(NO_OFFSET, PREFIX + origin.changelogId() + ";" + origin.generation() + ";"
+                + transaction.producerId() + ";" + transaction.producerEpoch() + ";" + offset);
+    }
+
+    /** Returns empty for any other metadata. */
+    public static Optional<WriteReceipt> decodeOffset(PublishedOffset published) {
+        Matcher fields = METADATA_PATTERN.matcher(published.metadata());
+        return fields.matches()
+                ? Optional.of(new WriteReceipt(
+                        new Origin(UUID.fromString(fields.group(1)), Long.parseLong(fields.group(2))),
+                        new TransactionId(Long.parseLong(fields.group(3)), Integer.parseInt(fields.group(4))),
+                        Long.parseLong(fields.group(5))))
+                : Optional.empty();
+    }
+}

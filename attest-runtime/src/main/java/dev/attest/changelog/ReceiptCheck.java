@@ -1,0 +1,40 @@
+package dev.attest.changelog;
+
+import org.jspecify.annotations.Nullable;
+import dev.attest.log.WriteReceipt;
+import dev.attest.runtime.Request;
+import dev.attest.log.BatchPage;
+import dev.attest.log.BatchHeader;
+/** Finds whether a changelog still has the record of a {@link WriteReceipt}. */
+final class ReceiptCheck {
+    private final WriteReceipt receipt;
+    private final BatchScan batches;
+    private final Request<Long> endOffset;
+    private boolean hasEnded;
+    private boolean isLost;
+
+    ReceiptCheck(ChangelogAccess changelog, WriteReceipt receipt) {
+        this.receipt = receipt;
+        batches = new BatchScan(changelog.log(), changelog.partition(), receipt.offset(), changelog.scheduling());
+        endOffset = new Request<>("find the end of " + changelog.partition(), changelog.scheduling(), () -> changelog.log().getHighWatermark(changelog.partition()));
+    }
+
+    /** Advances the check, and returns whether it has ended. A record below the log start is not lost. */
+    boolean poll() {
+        if (!hasEnded && endOffset.poll()) {
+            BatchPage page = batches.pollPage();
+            isLost = receipt.offset() >= endOffset.getResult() || (page != null && page.batches().stream().anyMatch(this::replacesRecord));
+            hasEnded = isLost || page != null;
+        }
+        return hasEnded;
+    }
+
+    private boolean replacesRecord(BatchHeader batch) {
+        return batch.baseOffset() <= receipt.offset() && (batch.isMarker() || !batch.getTransactionId().equals(receipt.transaction()));
+    }
+
+    /** Describes the lost record, or returns null, after {@link #poll} has returned true. */
+    @Nullable String describeLoss() {
+        return isLost ? "the record of " + receipt.transaction() + " at offset " + receipt.offset() : null;
+    }
+}
