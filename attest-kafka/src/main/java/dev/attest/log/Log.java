@@ -142,6 +142,12 @@ public interface Log extends AutoCloseable {
     /** Returns whether a transaction coordinator knows {@code producerId} as that of a session of this application. */
     CompletableFuture<Boolean> isSessionProducer(long producerId);
 
+    /**
+     * Returns whether {@code producerId} is a session's, and its coordinator has written the markers of all its transactions so
+     * far. Gives false on brokers that can skip a marker.
+     */
+    CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId);
+
     /** Returns the traffic so far, by the role of the client. */
     default Map<String, Traffic> getTraffic() {
         return Map.of();

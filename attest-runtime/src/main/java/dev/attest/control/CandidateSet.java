@@ -11,7 +11,7 @@ import java.util.List;
  * every task has seeded the set, no key has state in two tasks. The hashes only shrink. Immutable.
  */
 public final class CandidateSet {
-    static final CandidateSet INITIAL = new CandidateSet(Partitioner.HASHES, Coverage.NONE, Coverage.NONE);
+    static final CandidateSet INITIAL = new CandidateSet(Partitioner.HASHES, Coverage.NONE, Coverage.NONE, new Round(0, -1));
 
     /** For an operator, once {@link #getHashes} is empty. */
     public static final String NO_CANDIDATE_ADVICE = "The state fits none of the partitioners " + Partitioner.HASHES
@@ -31,31 +31,39 @@ public final class CandidateSet {
         }
     }
 
+    /** The seeds that follow {@code resetCount} resets. None of them precedes {@code startOffset} of the control topic. */
+    public record Round(int resetCount, long startOffset) {}
+
+    private final Round round;
     private final List<Partitioner> hashes;
     private final Coverage seeds;
 
     /** After a seed of a lower level, a worker of an older release can have added keys to its task. */
     private final Coverage level3Seeds;
 
-    private CandidateSet(List<Partitioner> hashes, Coverage seeds, Coverage level3Seeds) {
+    private CandidateSet(List<Partitioner> hashes, Coverage seeds, Coverage level3Seeds, Round round) { this.round = round;
         this.hashes = hashes;
         this.seeds = seeds;
         this.level3Seeds = level3Seeds;
     }
 
-    CandidateSet withUpdate(CandidateUpdate update) {
+    CandidateSet withUpdate(CandidateUpdate update, long offset) {
+        if (update.kind() == CandidateUpdate.Kind.RESET) {
+            return update.partition() == round.resetCount() ? new CandidateSet(hashes, Coverage.NONE, Coverage.NONE, new Round(round.resetCount() + 1, offset)) : this;
+        }
         List<Partitioner> remaining =
                 hashes.stream().filter(update.hashes()::contains).toList();
         if (update.kind() == CandidateUpdate.Kind.RESTRICTION) {
-            return remaining.isEmpty() ? this : new CandidateSet(remaining, seeds, level3Seeds);
+            return remaining.isEmpty() ? this : new CandidateSet(remaining, seeds, level3Seeds, round);
         }
         return new CandidateSet(
                 remaining,
                 seeds.withPartition(update.partition()),
                 update.level().isAtLeast(FeatureLevel.LEVEL_3)
                         ? level3Seeds.withPartition(update.partition())
-                        : level3Seeds);
-    }
+                        : level3Seeds, round.startOffset() < 0 ? new Round(0, offset) : round); }
+
+public Round getRound() { return round; }
 
     /** Returns the candidates. Only a seed can leave none. */
     public List<Partitioner> getHashes() {

@@ -189,7 +189,9 @@ public sealed interface ControlRecord {
             /** The hashes agree with the state that the task already has. */
             SEED,
             /** The hashes agree with a key that waits for state. The update is void if it would leave none. */
-            RESTRICTION
+ RESTRICTION,
+ /** Every task must seed the set again. The update is void unless {@code partition} is the number of earlier resets. */
+ RESET
         }
     }
 

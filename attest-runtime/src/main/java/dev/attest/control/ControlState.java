@@ -195,7 +195,7 @@ public final class ControlState implements ControlView {
             pendingDeadLetters.compute(
                     request.decision().record().partition(), (partition, previous) -> isLive ? request : null);
         } else if (record instanceof ControlRecord.CandidateUpdate update) {
-            candidateSets.put(update.epoch(), getCandidateSet(update.epoch()).withUpdate(update));
+            candidateSets.put(update.epoch(), getCandidateSet(update.epoch()).withUpdate(update, logged.offset()));
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.Member member) {

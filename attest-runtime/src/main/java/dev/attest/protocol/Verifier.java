@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.changelog.LostMarkerCheck;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
@@ -43,7 +44,7 @@ public final class Verifier {
 
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
-    private @Nullable TearCheck tearCheck;
+    private @Nullable TearCheck tearCheck; private @Nullable LostMarkerCheck markerCheck; private long lastMarkerCheckMs = Long.MIN_VALUE;
     private @Nullable CompletableFuture<?> repair;
     private long lastProgressMs;
     private long observedProgressCount;
@@ -111,8 +112,7 @@ public final class Verifier {
         }
         PassedBarrier passed = pollBarrier();
         boolean hasOffsets = offsets.poll();
-        if (passed == null) {
-            waitFor(
+        if (passed == null) { pollLostMarkerCheck(); waitFor(
                     barrier == null
                             ? claim.describeWait()
                             : barrier.getOffset() < 0
@@ -180,6 +180,17 @@ public final class Verifier {
             hasFailed = repair.isDone();
         }
         return tear == null;
+    }
+
+    /** Checks again each time that the copy has waited a quarter of the timeout for its barrier. */
+    private void pollLostMarkerCheck() {
+        if (markerCheck == null && hasAppendedBarrier() && scheduling.hasReached(Math.max(lastProgressMs, lastMarkerCheckMs) + timeoutMs / 4)) {
+            markerCheck = new LostMarkerCheck(changelog);
+        }
+        if (markerCheck != null && markerCheck.poll()) {
+            markerCheck = null;
+            lastMarkerCheckMs = scheduling.getNowMs();
+        }
     }
 
     private void waitFor(String description) {

@@ -1,5 +1,10 @@
 package dev.attest.task;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.TopicPartition;
+import dev.attest.log.Log;
+import dev.attest.log.LeaderChanges;
+import dev.attest.runtime.Request;
 import dev.attest.api.Partitioner;
 import dev.attest.control.Agreement;
 import dev.attest.control.CandidateSet;
@@ -27,11 +32,13 @@ final class CandidateSetClient implements PartitionerCandidates {
     private final WorkerId worker;
     private final TaskHost host;
     private final Reconciler reconciler;
-    private boolean needsWarning;
+    private final Log log; private final TopicPartition controlPartition; private boolean needsWarning; private @Nullable Request<LeaderChanges> elections;
+/** The set at the start of {@link #elections}. */
+private @Nullable CandidateSet checkedCandidates;
 
     CandidateSetClient(int partition, Agreement agreement, WorkerContext context, TaskHost host) {
         this.partition = partition;
-        this.host = host;
+        this.host = host; log = context.log(); controlPartition = context.program().getTopics().getControl();
         taskCount = context.monitor().getChangelog().getPartitionCount();
         epoch = agreement.getCandidateEpoch();
         control = context.ownership().control();
@@ -44,10 +51,7 @@ final class CandidateSetClient implements PartitionerCandidates {
     public List<Partitioner> getHashes() {
         CandidateSet candidates = control.getCandidateSet(epoch);
         FeatureLevel level = control.getFeatureLevel();
-        // A worker of an older release writes no seed, so nobody may wait for one.
-        boolean canBeSeeded = level.isAtLeast(FeatureLevel.LEVEL_3)
-                || candidates.findUnseededPartition(0, level) >= taskCount
-                || !control.getRoster().hasWorkerBelow(FeatureLevel.LEVEL_3);
+        boolean canBeSeeded = level.isAtLeast(FeatureLevel.LEVEL_3) || candidates.findUnseededPartition(0, level) >= taskCount || canAllWorkersSeed(level);
         return canBeSeeded ? candidates.getHashes() : List.of();
     }
 
@@ -67,7 +71,7 @@ final class CandidateSetClient implements PartitionerCandidates {
         // Read after the level: a replaced owner's state lacks the keys that an older release has added since.
         if (control.getTask(partition).claims().stream()
                 .anyMatch(claim -> claim.value().worker().equals(worker))) {
-            appendUpdate(CandidateUpdate.Kind.SEED, level, stateHashes);
+            appendUpdate(CandidateUpdate.Kind.SEED, partition, level, stateHashes);
         }
         return false;
     }
@@ -84,15 +88,43 @@ final class CandidateSetClient implements PartitionerCandidates {
 
     @Override
     public void requestRestriction(List<Partitioner> keyHashes) {
-        appendUpdate(CandidateUpdate.Kind.RESTRICTION, control.getFeatureLevel(), keyHashes);
+        FeatureLevel level = control.getFeatureLevel();
+        CandidateSet candidates = control.getCandidateSet(epoch);
+        scheduleReadBack();
+        if (!reconciler.pollReady() || candidates.findUnseededPartition(0, level) < taskCount) {
+            return;
+        }
+        CandidateSet.Round round = candidates.getRound();
+        if (elections == null || !candidates.equals(checkedCandidates)) {
+            checkedCandidates = candidates;
+            elections = new Request<>("find the leader changes of " + controlPartition, host, () -> log.findLeaderChanges(controlPartition, 0, round.startOffset()));
+        }
+        if (!elections.poll()) {
+            return;
+        }
+        // An election can have lost a removal on which a task's state depends. Its next seed repeats that removal.
+        boolean areSeedsStale = elections.getResult().offsets().stream().anyMatch(offset -> offset > round.startOffset());
+        elections = null;
+        if (areSeedsStale && canAllWorkersSeed(level)) {
+            appendUpdate(CandidateUpdate.Kind.RESET, round.resetCount(), level, Partitioner.HASHES);
+        } else {
+            appendUpdate(CandidateUpdate.Kind.RESTRICTION, partition, level, keyHashes);
+        }
+    }
+
+    /** A worker of an older release writes no seed, so nobody may wait for one. */
+    private boolean canAllWorkersSeed(FeatureLevel level) {
+        return level.isAtLeast(FeatureLevel.LEVEL_3) || !control.getRoster().hasWorkerBelow(FeatureLevel.LEVEL_3);
     }
 
     /** Does nothing while an earlier append is neither read back nor failed. */
-    private void appendUpdate(CandidateUpdate.Kind kind, FeatureLevel level, List<Partitioner> hashes) {
+    private void appendUpdate(CandidateUpdate.Kind kind, int index, FeatureLevel level, List<Partitioner> hashes) {
         if (reconciler.pollReady()) {
-            reconciler.append(new CandidateUpdate(host.createId(), epoch, kind, partition, level, List.copyOf(hashes)));
+            reconciler.append(new CandidateUpdate(host.createId(), epoch, kind, index, level, List.copyOf(hashes)));
         }
-        control.expediteReads();
+        scheduleReadBack(); }
+
+private void scheduleReadBack() { control.expediteReads();
         host.scheduleStep(READ_BACK_INTERVAL_MS);
     }
 }

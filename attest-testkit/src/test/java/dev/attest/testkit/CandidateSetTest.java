@@ -151,7 +151,18 @@ class CandidateSetTest {
     }
 
     @Test
-    void heldFeatureLevelProtectsToo() {
+    void keyGetsStateAfterAnElectionThatLosesNothing() {
+        deployment.deploy(defineChecked(LEARNED), 0);
+        SimulatedPartition control = deployment.cluster.getPartition(Deployment.INTERNAL_TOPICS.getControl());
+        control.beginOutage();
+        control.endOutage();
+
+        processKey(KEY, 0);
+
+        assertThat(listPartitionsWithState(KEY)).containsExactly(0);
+    }
+
+    @Test void heldFeatureLevelProtectsToo() {
         appendControlRecord(new ControlRecord.LevelHold());
         deployment.deploy(defineChecked(LEARNED), 0);
         processKey(KEY, 0);

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.KnownBug;
@@ -74,17 +75,21 @@ class LostCommitsTest extends RecoveryTestBase {
         assertHalts(OUTPUT_REASON);
     }
 
-    /** No fence ends this transaction, like one that its coordinator has completed and whose marker is lost. */
     @Test
-    @KnownBug("halted copies")
     void hangingTransactionInTheChangelogHaltsTheTask() {
-        environment
-                .cluster()
-                .beginTransaction()
-                .append(new ProducerRecord<>(getChangelog().getName().topic(), 0, null, null));
+        StateDisk earlierDisk = machine.getDisk().copy(2);
+        assertThat(countResultsOfOneMoreInput()).isOne();
+        stopWorker();
+        Runnable abortTransaction = getChangelog().loseLastMarker();
+        machine.replaceDisk(earlierDisk);
 
-        assertThat(countResultsOfOneMoreInput()).isZero();
-        assertThat(fleet.countCopies(0, PhaseName.HALTED)).as("halted copies").isOne();
+        assertHalts("has lost the marker");
+
+        stopWorker();
+        abortTransaction.run();
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContainingAll("torn transaction", "run the command again");
+        runAction(RecoveryTestBase::resumeTask);
+        assertThat(countResultsOfOneMoreInput()).as("results of the two inputs since the loss").isEqualTo(2);
     }
 
     @Test

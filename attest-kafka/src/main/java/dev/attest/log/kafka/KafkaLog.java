@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import java.util.function.Predicate;
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LeaderChanges;
@@ -418,12 +419,19 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Boolean> isSessionProducer(long producerId) {
+    public CompletableFuture<Boolean> isSessionProducer(long producerId) { return hasSessionInState(producerId, state -> true); }
+
+    @Override
+    public CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId) {
+        return markerGuard != null ? CompletableFuture.completedFuture(false) : hasSessionInState(producerId, Set.of("CompleteCommit", "CompleteAbort", "Empty")::contains);
+    }
+
+    private CompletableFuture<Boolean> hasSessionInState(long producerId, Predicate<String> isExpectedState) {
         return Futures.translateFailure(
                 "find the transactional ID of producer ID " + producerId,
                 () -> TransactionalIdLookup.listTransactionalIds(requests, producerId)
                         .thenApply(ids -> ids.stream()
-                                .anyMatch(id -> topics.findSessionId(id).isPresent())));
+                                .anyMatch(id -> topics.findSessionId(id.transactionalId()).isPresent() && isExpectedState.test(id.transactionState()))));
     }
 
     @Override

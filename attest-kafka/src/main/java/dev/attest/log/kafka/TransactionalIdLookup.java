@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import org.apache.kafka.common.message.ListTransactionsResponseData.TransactionState;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.List;
@@ -21,7 +22,7 @@ final class TransactionalIdLookup {
     private TransactionalIdLookup() {}
 
     /** Omits an ID that has expired, or that this client may not describe. */
-    static CompletableFuture<List<String>> listTransactionalIds(RequestLoop loop, long producerId) {
+    static CompletableFuture<List<TransactionState>> listTransactionalIds(RequestLoop loop, long producerId) {
         return loop.call(
                         Route.ANY_BROKER,
                         POLICY,
@@ -34,12 +35,12 @@ final class TransactionalIdLookup {
                 .thenApply(Stream::toList);
     }
 
-    private static CompletableFuture<Stream<String>> askBroker(RequestLoop loop, Node broker, long producerId) {
+    private static CompletableFuture<Stream<TransactionState>> askBroker(RequestLoop loop, Node broker, long producerId) {
         var request = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
         return loop.call(connections -> broker, POLICY, new ListTransactionsRequest.Builder(request), response -> {
             var data = ((ListTransactionsResponse) response).data();
             Errors.forCode(data.errorCode()).maybeThrow();
-            return data.transactionStates().stream().map(state -> state.transactionalId());
+            return data.transactionStates().stream();
         });
     }
 }

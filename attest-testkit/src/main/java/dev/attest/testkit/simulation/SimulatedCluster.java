@@ -177,6 +177,10 @@ public final class SimulatedCluster {
         return nextProducerId++;
     }
 
+    boolean hasWrittenAllMarkers(long producerId) {
+        return transactionalIds.values().stream().anyMatch(id -> id.getKafkaProducerId() == producerId && id.hasAllMarkers());
+    }
+
     boolean isSessionProducer(long producerId) {
         return transactionalIds.values().stream().anyMatch(id -> id.getKafkaProducerId() == producerId);
     }

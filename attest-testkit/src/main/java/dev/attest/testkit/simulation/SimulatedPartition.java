@@ -118,6 +118,23 @@ public final class SimulatedPartition {
     }
 
     /**
+     * Loses the tail from the last marker on, so that its transaction is open again in this partition alone.
+     *
+     * @return the equivalent of {@code kafka-transactions abort}
+     */
+    public Runnable loseLastMarker() {
+        Entry marker = entries.stream().filter(entry -> entry.record() == null).reduce((first, second) -> second).orElseThrow();
+        SimulatedTransaction transaction = Objects.requireNonNull(marker.transaction());
+        loseTail(marker.offset());
+        lostMarkers.remove(transaction);
+        entries.stream().filter(entry -> transaction.equals(entry.transaction())).forEach(entry -> firstUnstableOffsets.putIfAbsent(transaction, entry.offset()));
+        return () -> {
+            transaction.abortPartition(name);
+            appendMarker(transaction);
+        };
+    }
+
+    /**
      * Compacts the entries below {@code offset}: keeps the last record of each key, unless it is a tombstone older than
      * {@code tombstoneRetentionMs}. The last entry always stays, as it is in the active segment.
      */

@@ -84,6 +84,9 @@ public final class SimulatedTransaction {
         return appended.offset();
     }
 
+    /** Replaces the decision in {@code partition} with an abort that no coordinator has written. */
+    void abortPartition(TopicPartition partition) { committedPartitions.remove(partition); coordinatorEpoch = -1; }
+
     boolean isOpen() {
         return isOpen;
     }

@@ -61,14 +61,16 @@ final class TransactionalId {
         currentEpoch++;
     }
 
-    /** The described epoch also grows with each commit, as on Kafka. */
+    boolean hasAllMarkers() { return current == null || current.isComplete(); }
+
+/** The described epoch also grows with each commit, as on Kafka. */
     Description describeState() {
         int epoch = currentEpoch + commitCount;
         TransactionState loadedState = cluster.getTransactionLog().findLoadedState(this);
         if (loadedState != null) {
             return new Description(loadedState, 0, epoch + 1);
         }
-        boolean hasAllMarkers = current == null || current.isComplete();
+        boolean hasAllMarkers = hasAllMarkers();
         TransactionState state = switch (decision) {
             case PREPARE_COMMIT -> hasAllMarkers ? TransactionState.COMPLETE_COMMIT : decision;
             case PREPARE_ABORT -> hasAllMarkers ? TransactionState.COMPLETE_ABORT : decision;
