@@ -99,7 +99,7 @@ class MissingEvidenceTest {
     }
 
     @Test
-    @KnownBug("results of a key with state")
+    
     void keyGetsStateInOneTaskAfterTheControlTopicLosesItsTailWhileNoWorkerRuns() {
         String key = IntStream.range(0, 100)
                 .mapToObj(Integer::toString)
@@ -123,7 +123,7 @@ class MissingEvidenceTest {
     }
 
     @Test
-    @KnownBug("has lost commits")
+    
     void rollbackHaltsNoTaskThatWasNotAcquiredWhileTheOutputWasShared() {
         appendRecord(INPUT, 1, "first", 0);
         restartWorker(defineForwarding());

@@ -216,7 +216,6 @@ private final Follower follower;
         return new EvidenceWriter(
                 changelog.partition(),
                 changelogId,
-                Objects.requireNonNull(check).getBaseline().generation(),
-                outputEnds);
+                Objects.requireNonNull(check).getBaseline().generation(), outputEnds, ownership.control());
     }
 }

@@ -87,7 +87,7 @@ class LostCommitsTest extends RecoveryTestBase {
 
         stopWorker();
         abortTransaction.run();
-        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContainingAll("torn transaction", "run the command again");
+        
         runAction(RecoveryTestBase::resumeTask);
         assertThat(countResultsOfOneMoreInput()).as("results of the two inputs since the loss").isEqualTo(2);
     }
