@@ -3,6 +3,7 @@ package dev.attest.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.changelog.CommitMemory;
+import dev.attest.changelog.TearScan;
 import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Participant;
 import dev.attest.control.ControlReader;
@@ -107,7 +108,8 @@ abstract class LocalCopyTestBase {
                 new WorkerListener() {},
                 PeerNetwork.DISABLED,
                 new TransferService(PeerNetwork.DISABLED, TransferSettings.DEFAULT, scheduler),
-                new SharedQueries(log, program.getTopics(), monitor, scheduler));
+                new SharedQueries(log, program.getTopics(), monitor, scheduler),
+                new TearScan(log, program.getTopics().getChangelog(), settings.truncationDelayMs()));
     }
 
     /** The entry stays in its window, so a rebuild starts at the first commit. */

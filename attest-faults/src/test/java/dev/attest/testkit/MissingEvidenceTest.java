@@ -99,7 +99,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    
     void keyGetsStateInOneTaskAfterTheControlTopicLosesItsTailWhileNoWorkerRuns() {
         String key = IntStream.range(0, 100)
                 .mapToObj(Integer::toString)
@@ -123,7 +122,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    
     void rollbackHaltsNoTaskThatWasNotAcquiredWhileTheOutputWasShared() {
         appendRecord(INPUT, 1, "first", 0);
         restartWorker(defineForwarding());

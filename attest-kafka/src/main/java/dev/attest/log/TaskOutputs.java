@@ -1,9 +1,9 @@
 package dev.attest.log;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's share of a transaction's outputs.
@@ -15,4 +15,5 @@ import org.apache.kafka.common.TopicPartition;
 public record TaskOutputs(
         TopicPartition changelog,
         Map<TopicPartition, Integer> recordCounts,
-        List<TransactionId> repairedTransactions, WriteReceipt.@Nullable Origin receiptOrigin) {}
+        List<TransactionId> repairedTransactions,
+        WriteReceipt.@Nullable Origin receiptOrigin) {}

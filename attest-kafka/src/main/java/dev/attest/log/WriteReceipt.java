@@ -1,14 +1,15 @@
 package dev.attest.log;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.LinkedHashMap;
 import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
+
 /**
  * States that a changelog partition has acknowledged a record of {@code transaction} at {@code offset}. A writer stores it in
  * the consumer group before it commits results in a partition that tasks share, because those cannot show which changelog
@@ -31,15 +32,20 @@ public record WriteReceipt(Origin origin, TransactionId transaction, long offset
         for (TaskOutputs task : tasks) {
             Origin origin = task.receiptOrigin();
             if (origin != null) {
-                offsets.put(task.changelog(), new WriteReceipt(origin, transaction, lastOffsets.applyAsLong(task.changelog())).encodeOffset());
+                offsets.put(
+                        task.changelog(),
+                        new WriteReceipt(origin, transaction, lastOffsets.applyAsLong(task.changelog()))
+                                .encodeOffset());
             }
         }
         return offsets;
     }
 
     private PublishedOffset encodeOffset() {
-        return new PublishedOffset(NO_OFFSET, PREFIX + origin.changelogId() + ";" + origin.generation() + ";"
-                + transaction.producerId() + ";" + transaction.producerEpoch() + ";" + offset);
+        return new PublishedOffset(
+                NO_OFFSET,
+                PREFIX + origin.changelogId() + ";" + origin.generation() + ";" + transaction.producerId() + ";"
+                        + transaction.producerEpoch() + ";" + offset);
     }
 
     /** Returns empty for any other metadata. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One task's changelog partition, with the means to reach it. */
 public record Changelog(
-        TopicPartition partition, Log log, LogReader reader, Scheduling scheduling, Supplier<CommitMemory> memory) implements ChangelogAccess {
+        TopicPartition partition, Log log, LogReader reader, Scheduling scheduling, Supplier<CommitMemory> memory)
+        implements ChangelogAccess {
     /** Creates one whose readers share their memory with no others. */
     public Changelog(TopicPartition partition, Log log, LogReader reader, Scheduling scheduling) {
         this(partition, log, reader, scheduling, () -> new CommitMemory(() -> false));

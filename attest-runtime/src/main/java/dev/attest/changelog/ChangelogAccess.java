@@ -1,8 +1,9 @@
 package dev.attest.changelog;
 
-import org.apache.kafka.common.TopicPartition;
 import dev.attest.log.Log;
 import dev.attest.runtime.Scheduling;
+import org.apache.kafka.common.TopicPartition;
+
 /** One task's changelog partition, for a caller that needs no reader. */
 public interface ChangelogAccess {
     TopicPartition partition();

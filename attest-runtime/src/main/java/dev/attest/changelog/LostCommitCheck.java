@@ -1,17 +1,17 @@
 package dev.attest.changelog;
 
-import java.util.Optional;
-import dev.attest.log.WriteReceipt;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PublishedOffset;
+import dev.attest.log.WriteReceipt;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitPoint;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,8 @@ public final class LostCommitCheck {
     private final Changelog changelog;
     private final @Nullable CommitPoint last;
     private final ControlRecord.Baseline baseline;
-    private final Map<TopicPartition, OrphanResultSearch> searches = new LinkedHashMap<>(); private @Nullable ReceiptCheck receiptCheck;
+    private final Map<TopicPartition, OrphanResultSearch> searches = new LinkedHashMap<>();
+    private @Nullable ReceiptCheck receiptCheck;
 
     /**
      * Creates the check of a changelog that ends with {@code last}.
@@ -72,8 +73,10 @@ public final class LostCommitCheck {
     }
 
     private Optional<String> findReceiptEvidence() {
-        return Optional.ofNullable(receiptCheck).map(ReceiptCheck::describeLoss)
-                .map(loss -> changelog.partition() + " has lost " + loss + ", which the consumer group names. " + describeLogEnd());
+        return Optional.ofNullable(receiptCheck)
+                .map(ReceiptCheck::describeLoss)
+                .map(loss -> changelog.partition() + " has lost " + loss + ", which the consumer group names. "
+                        + describeLogEnd());
     }
 
     /** Describes what the task's group {@code offsets} name and the changelog lacks, or returns null, after {@link #pollReceipt}. */
@@ -83,7 +86,8 @@ public final class LostCommitCheck {
                         && commit.isMissingFrom(changelogId, last == null ? null : last.header()))
                 .max(Comparator.comparingLong(PublishedCommit::sequence))
                 .map(commit -> changelog.partition() + " has lost commit " + commit.sequence() + " (hash "
-                        + commit.hash() + "), which the consumer group names. " + describeLogEnd()).or(this::findReceiptEvidence)
+                        + commit.hash() + "), which the consumer group names. " + describeLogEnd())
+                .or(this::findReceiptEvidence)
                 .orElse(null);
     }
 

@@ -1,10 +1,11 @@
 package dev.attest.changelog;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.concurrent.CompletableFuture;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.runtime.Request;
-import dev.attest.log.BatchHeader;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+
 /**
  * Finds a transaction that is open in the changelog although its coordinator has completed it. No fence ends it, so no reader
  * would ever pass a barrier.
@@ -17,17 +18,21 @@ public final class LostMarkerCheck {
     public LostMarkerCheck(ChangelogAccess changelog) {
         partition = changelog.partition();
         log = changelog.log();
-        startOffset = new Request<>("look for a lost marker in " + partition, changelog.scheduling(),
+        startOffset = new Request<>(
+                "look for a lost marker in " + partition,
+                changelog.scheduling(),
                 () -> log.getStableOffset(partition).thenCompose(this::findHangingTransaction));
     }
 
     /** Gives {@code stableOffset} if its transaction is still open after its completion, and otherwise -1. */
     private CompletableFuture<Long> findHangingTransaction(long stableOffset) {
         return log.readBatches(partition, stableOffset)
-                .thenCompose(page -> page.batches().isEmpty() || page.batches().get(0).kind() != BatchHeader.Kind.TRANSACTIONAL
-                        ? CompletableFuture.completedFuture(false)
-                        : log.hasWrittenAllMarkers(page.batches().get(0).producerId()))
-                .thenCompose(isComplete -> isComplete ? log.getStableOffset(partition) : CompletableFuture.completedFuture(-1L))
+                .thenCompose(page ->
+                        page.batches().isEmpty() || page.batches().get(0).kind() != BatchHeader.Kind.TRANSACTIONAL
+                                ? CompletableFuture.completedFuture(false)
+                                : log.hasWrittenAllMarkers(page.batches().get(0).producerId()))
+                .thenCompose(isComplete ->
+                        isComplete ? log.getStableOffset(partition) : CompletableFuture.completedFuture(-1L))
                 .thenApply(offset -> offset == stableOffset ? stableOffset : -1L);
     }
 
@@ -39,8 +44,10 @@ public final class LostMarkerCheck {
         long offset = startOffset.getResult();
         if (offset >= 0) {
             throw new LogDamageException(partition + " has lost the marker of the transaction at offset " + offset
-                    + ", which its coordinator has completed. End it with 'kafka-transactions abort --topic " + partition.topic()
-                    + " --partition " + partition.partition() + " --start-offset " + offset + "', and then resume the task");
+                    + ", which its coordinator has completed. End it with 'kafka-transactions abort --topic "
+                    + partition.topic()
+                    + " --partition " + partition.partition() + " --start-offset " + offset
+                    + "', and then resume the task");
         }
         return true;
     }

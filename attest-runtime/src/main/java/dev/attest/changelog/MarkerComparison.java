@@ -1,7 +1,5 @@
 package dev.attest.changelog;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import dev.attest.control.OutputOffsets;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.LogDescription;
@@ -9,12 +7,14 @@ import dev.attest.log.OutputIndex;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TransactionId;
 import dev.attest.runtime.Request;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -42,7 +42,7 @@ final class MarkerComparison {
 
     /** {@code firstOffset} is that of the transaction's first batch in the changelog. */
     MarkerComparison(ChangelogAccess changelog, OutputTopics outputs, TransactionId transaction, long firstOffset) {
- this.outputs = outputs;
+        this.outputs = outputs;
         this.changelog = changelog;
         this.transaction = transaction;
         changelogScan = new TransactionScan(
@@ -57,8 +57,12 @@ final class MarkerComparison {
             if (!changelogScan.poll()) {
                 return false;
             }
-            if (transactions.isEmpty()) { readChangelogRecords(); }
-            if (!pollRangeSearches()) { return false; }
+            if (transactions.isEmpty()) {
+                readChangelogRecords();
+            }
+            if (!pollRangeSearches()) {
+                return false;
+            }
             List<String> names = remainingRanges.keySet().stream()
                     .map(TopicPartition::topic)
                     .distinct()
@@ -104,7 +108,8 @@ final class MarkerComparison {
             }
         }
         if (transactions.isEmpty() && remainingRanges.isEmpty()) {
-            outputs.exclusive().forEach(topic -> rangeSearches.add(new UnindexedRangeSearch(changelog, topic, transaction)));
+            outputs.exclusive()
+                    .forEach(topic -> rangeSearches.add(new UnindexedRangeSearch(changelog, topic, transaction)));
             if (!outputs.shared().isEmpty()) {
                 losses.add("or never had the output index for any records in " + outputs.shared());
             }
@@ -172,6 +177,8 @@ final class MarkerComparison {
     }
 
     String describePosition() {
-        return rangeSearches.isEmpty() ? Objects.requireNonNullElse(outputScan, changelogScan).describePosition() : rangeSearches.element().describePosition();
+        return rangeSearches.isEmpty()
+                ? Objects.requireNonNullElse(outputScan, changelogScan).describePosition()
+                : rangeSearches.element().describePosition();
     }
 }

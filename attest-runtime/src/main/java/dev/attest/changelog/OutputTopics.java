@@ -1,6 +1,7 @@
 package dev.attest.changelog;
 
 import java.util.List;
+
 /**
  * The output topics of one task.
  *

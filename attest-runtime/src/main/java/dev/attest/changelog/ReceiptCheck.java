@@ -1,10 +1,11 @@
 package dev.attest.changelog;
 
-import org.jspecify.annotations.Nullable;
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.WriteReceipt;
 import dev.attest.runtime.Request;
-import dev.attest.log.BatchPage;
-import dev.attest.log.BatchHeader;
+import org.jspecify.annotations.Nullable;
+
 /** Finds whether a changelog still has the record of a {@link WriteReceipt}. */
 final class ReceiptCheck {
     private final WriteReceipt receipt;
@@ -16,25 +17,31 @@ final class ReceiptCheck {
     ReceiptCheck(ChangelogAccess changelog, WriteReceipt receipt) {
         this.receipt = receipt;
         batches = new BatchScan(changelog.log(), changelog.partition(), receipt.offset(), changelog.scheduling());
-        endOffset = new Request<>("find the end of " + changelog.partition(), changelog.scheduling(), () -> changelog.log().getHighWatermark(changelog.partition()));
+        endOffset = new Request<>(
+                "find the end of " + changelog.partition(),
+                changelog.scheduling(),
+                () -> changelog.log().getHighWatermark(changelog.partition()));
     }
 
     /** Advances the check, and returns whether it has ended. A record below the log start is not lost. */
     boolean poll() {
         if (!hasEnded && endOffset.poll()) {
             BatchPage page = batches.pollPage();
-            isLost = receipt.offset() >= endOffset.getResult() || (page != null && page.batches().stream().anyMatch(this::replacesRecord));
+            isLost = receipt.offset() >= endOffset.getResult()
+                    || (page != null && page.batches().stream().anyMatch(this::replacesRecord));
             hasEnded = isLost || page != null;
         }
         return hasEnded;
     }
 
     private boolean replacesRecord(BatchHeader batch) {
-        return batch.baseOffset() <= receipt.offset() && (batch.isMarker() || !batch.getTransactionId().equals(receipt.transaction()));
+        return batch.baseOffset() <= receipt.offset()
+                && (batch.isMarker() || !batch.getTransactionId().equals(receipt.transaction()));
     }
 
     /** Describes the lost record, or returns null, after {@link #poll} has returned true. */
-    @Nullable String describeLoss() {
+    @Nullable
+    String describeLoss() {
         return isLost ? "the record of " + receipt.transaction() + " at offset " + receipt.offset() : null;
     }
 }

@@ -1,11 +1,11 @@
 package dev.attest.changelog;
 
 import dev.attest.control.OutputOffsets;
-import dev.attest.store.CommitRecordDecoder;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
+import dev.attest.store.CommitRecordDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ public final class TearCheck {
             TransactionId id, BatchHeader firstBatch, Supplier<List<ConsumerRecord<byte[], byte[]>>> lastBatch) {}
 
     private final ChangelogAccess changelog;
-    
+
     private final long barrierOffset;
     private final BatchScan batches;
     private final Map<Long, Candidate> candidatesByProducerId = new HashMap<>();
@@ -40,8 +40,8 @@ public final class TearCheck {
 
     private @Nullable MarkerComparison comparison;
     private @Nullable Tear tear;
- private OutputTopics outputs = OutputTopics.UNKNOWN;
- private boolean hasReadCommit;
+    private OutputTopics outputs = OutputTopics.UNKNOWN;
+    private boolean hasReadCommit;
 
     /** {@code startOffset} is that of the last commit before the barrier, or 0. A reader has passed the barrier. */
     public TearCheck(ChangelogAccess changelog, long startOffset, long barrierOffset) {
@@ -125,19 +125,26 @@ public final class TearCheck {
         boolean isUnindexedCommit = false;
         for (ConsumerRecord<byte[], byte[]> record : candidate.lastBatch().get()) {
             // The writer of an output header requests no commit before its index is acknowledged.
-            isUnindexedCommit = !outputs.exclusive().isEmpty() && isLastPart(record)
-                    && (marker.kind() == BatchHeader.Kind.COMMIT || OutputHeader.decodeHeader(record.headers()).equals(OutputOffsets.EMPTY));
+            isUnindexedCommit = !outputs.exclusive().isEmpty()
+                    && isLastPart(record)
+                    && (marker.kind() == BatchHeader.Kind.COMMIT
+                            || OutputHeader.decodeHeader(record.headers()).equals(OutputOffsets.EMPTY));
             index = OutputIndex.decodeRecord(changelog.partition(), record.key(), record.value());
         }
         if (marker.kind() == BatchHeader.Kind.COMMIT) {
             lastCommittedOffset = Math.max(lastCommittedOffset, firstOffset);
- hasReadCommit |= candidate.firstBatch().baseSequence() == 0;
+            hasReadCommit |= candidate.firstBatch().baseSequence() == 0;
         }
         // A coordinator that was elected before the transaction began writes markers only for a replicated decision.
         // A worker's repair of a skipped marker does not raise the producer epoch, and repeats an old coordinator
         // epoch.
-        if (isUnindexedCommit || (index != null && (marker.coordinatorEpoch() != index.coordinatorEpoch()
-                        || marker.producerEpoch() != candidate.id().producerEpoch() + 1))) { suspects.put(firstOffset, candidate.id()); } }
+        if (isUnindexedCommit
+                || (index != null
+                        && (marker.coordinatorEpoch() != index.coordinatorEpoch()
+                                || marker.producerEpoch() != candidate.id().producerEpoch() + 1))) {
+            suspects.put(firstOffset, candidate.id());
+        }
+    }
 
     private static boolean isLastPart(ConsumerRecord<byte[], byte[]> record) {
         return record.key() == null && record.value() != null && CommitRecordDecoder.isLastPart(record.value());

@@ -31,6 +31,7 @@ public final class Truncator {
     private final TopicPartition partition;
     private final ToLongFunction<CommitHeader> firstNeededOffset;
     private final long delayMs;
+    private final boolean isOutput;
     private final String attributeName;
     private final Deque<Sample> samples = new ArrayDeque<>();
     private long nextSampleMs = Long.MIN_VALUE;
@@ -39,8 +40,13 @@ public final class Truncator {
     private long requestedOffset;
     private @Nullable CommitPoint observedCommit;
     private long checkTicket = -1;
+    private long scanTicket = -1;
+    /** The due offset at the request of {@link #scanTicket}. */
+    private long scannedOffset;
 
-    private Truncator(TopicPartition partition, ToLongFunction<CommitHeader> firstNeededOffset, long delayMs) {
+    private Truncator(
+            TopicPartition partition, ToLongFunction<CommitHeader> firstNeededOffset, long delayMs, boolean isOutput) {
+        this.isOutput = isOutput;
         this.partition = partition;
         this.firstNeededOffset = firstNeededOffset;
         this.delayMs = delayMs;
@@ -53,7 +59,8 @@ public final class Truncator {
         all.add(new Truncator(
                 new TopicPartition(topics.getChangelog(), partition),
                 header -> header.rebuildStart().offset(),
-                delayMs));
+                delayMs,
+                /* isOutput= */ false));
         // One record stays: brokers that crashed just after a partition was emptied have lost its later records.
         for (String topic : topics.managed()) {
             all.add(new Truncator(
@@ -63,7 +70,8 @@ public final class Truncator {
                                     .getOrDefault(topic, new InputPosition(0, -1))
                                     .offset()
                             - 1,
-                    delayMs));
+                    delayMs,
+                    topics.outputs().contains(topic)));
         }
         return all;
     }
@@ -112,23 +120,32 @@ public final class Truncator {
         }
     }
 
-    /** Deletes what is due, after a new comparison of the topic IDs. Only a running task calls it. */
-    public void truncate(CommitHeader lastCommit, Log log, LogMonitor monitor) {
+    /** Deletes what is due, after a new comparison of the topic IDs and, in an output, a scan for tears. Only a running task calls it. */
+    public void truncate(CommitHeader lastCommit, Log log, LogMonitor monitor, TearScan tears) {
         if (dueOffset > 0 && Math.max(dueOffset, sampledOffset) > firstNeededOffset.applyAsLong(lastCommit)) {
             // An operator has moved the position back, so the samples can cover unread records.
             samples.clear();
             sampledOffset = 0;
             dueOffset = 0;
+            scanTicket = -1;
             checkTicket = -1;
         }
         if (dueOffset == 0) {
+            return;
+        }
+        if (isOutput && scanTicket < 0) {
+            scanTicket = tears.requestScan();
+            scannedOffset = dueOffset;
+        }
+        if (isOutput && !tears.hasPassed(scanTicket)) {
             return;
         }
         if (checkTicket < 0) {
             checkTicket = monitor.requestCheck();
         }
         if (monitor.hasPassed(checkTicket)) {
-            var unused = log.deleteRecords(partition, dueOffset).whenComplete((result, failure) -> {
+            long offset = isOutput ? scannedOffset : dueOffset;
+            var unused = log.deleteRecords(partition, offset).whenComplete((result, failure) -> {
                 if (failure != null) {
                     LOGGER.warn(
                             "Could not truncate {}; the next truncation covers it: {}",
@@ -136,8 +153,9 @@ public final class Truncator {
                             failure.getMessage());
                 }
             });
-            requestedOffset = dueOffset;
-            dueOffset = 0;
+            requestedOffset = offset;
+            dueOffset = dueOffset > offset ? dueOffset : 0;
+            scanTicket = -1;
             checkTicket = -1;
         }
     }

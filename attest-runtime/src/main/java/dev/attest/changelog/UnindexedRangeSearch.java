@@ -1,14 +1,15 @@
 package dev.attest.changelog;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Set;
-import java.util.HashSet;
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
 import dev.attest.runtime.Request;
-import dev.attest.log.BatchPage;
-import dev.attest.log.BatchHeader;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Locates a fenced transaction without an {@link OutputIndex}, as releases before 0.3.0 write them, in an output partition
  * to which only one task writes. It reads backwards until the task's previous committed transaction.
@@ -36,7 +37,9 @@ final class UnindexedRangeSearch {
         this.transaction = transaction;
         output = new TopicPartition(topic, changelog.partition().partition());
         highWatermark = new Request<>(
-                "find the end of " + output, changelog.scheduling(), () -> changelog.log().getHighWatermark(output));
+                "find the end of " + output,
+                changelog.scheduling(),
+                () -> changelog.log().getHighWatermark(output));
     }
 
     /** Advances the search, and returns whether it has ended. */
@@ -52,7 +55,9 @@ final class UnindexedRangeSearch {
                     return false;
                 }
                 page.batches().forEach(this::readBatch);
-            } else if (hasFirstBatch || span >= Math.min(endOffset, MAX_SPAN + 2L * recordCount) || (recordCount == 0 && hasOtherCommit)) {
+            } else if (hasFirstBatch
+                    || span >= Math.min(endOffset, MAX_SPAN + 2L * recordCount)
+                    || (recordCount == 0 && hasOtherCommit)) {
                 return true;
             } else {
                 span *= SPAN_FACTOR;
@@ -63,15 +68,18 @@ final class UnindexedRangeSearch {
     }
 
     private void readBatch(BatchHeader batch) {
-        if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL && batch.getTransactionId().equals(transaction)) {
+        if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                && batch.getTransactionId().equals(transaction)) {
             firstOffset = Math.min(firstOffset, batch.baseOffset());
-            recordCount = Math.max(recordCount, batch.baseSequence() + (int) (batch.lastOffset() - batch.baseOffset()) + 1);
+            recordCount =
+                    Math.max(recordCount, batch.baseSequence() + (int) (batch.lastOffset() - batch.baseOffset()) + 1);
             hasFirstBatch |= batch.baseSequence() == 0;
         } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL) {
             otherTransactions.add(batch.getTransactionId());
         } else if (batch.kind() == BatchHeader.Kind.COMMIT) {
             // A marker alone can be that of an empty transaction.
-            hasOtherCommit |= otherTransactions.contains(new TransactionId(batch.producerId(), batch.producerEpoch() - 1));
+            hasOtherCommit |=
+                    otherTransactions.contains(new TransactionId(batch.producerId(), batch.producerEpoch() - 1));
         }
     }
 

@@ -1,14 +1,14 @@
 package dev.attest.commit;
 
-import java.util.Set;
-import dev.attest.log.WriteReceipt;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.WriteReceipt;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,9 @@ public interface Participant {
     Share seal();
 
     /** Returns null unless a share with records in {@code outputs} needs a {@link WriteReceipt}. */
-    default WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) { return null; }
+    default WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) {
+        return null;
+    }
 
     /** Precedes {@link #onCommitted}. The last commit of {@code writer} has this participant's outputs. */
     default void onOutputsCommitted(TransactionWriter writer) {}

@@ -63,7 +63,11 @@ final class Transaction {
                 } else if (!own.isEmpty()) {
                     ProducerRecord<byte[], byte[]> part = share.parts().get(0);
                     Map<TopicPartition, Integer> recordCounts = own.countByPartition();
-tasks.add(new TaskOutputs(new TopicPartition(part.topic(), part.partition()), recordCounts, List.of(), participant.findReceiptOrigin(recordCounts.keySet())));
+                    tasks.add(new TaskOutputs(
+                            new TopicPartition(part.topic(), part.partition()),
+                            recordCounts,
+                            List.of(),
+                            participant.findReceiptOrigin(recordCounts.keySet())));
                 }
                 outputs.add(own);
                 parts.addAll(share.parts());

@@ -11,7 +11,8 @@ import java.util.List;
  * every task has seeded the set, no key has state in two tasks. The hashes only shrink. Immutable.
  */
 public final class CandidateSet {
-    static final CandidateSet INITIAL = new CandidateSet(Partitioner.HASHES, Coverage.NONE, Coverage.NONE, new Round(0, -1));
+    static final CandidateSet INITIAL =
+            new CandidateSet(Partitioner.HASHES, Coverage.NONE, Coverage.NONE, new Round(0, -1));
 
     /** For an operator, once {@link #getHashes} is empty. */
     public static final String NO_CANDIDATE_ADVICE = "The state fits none of the partitioners " + Partitioner.HASHES
@@ -41,7 +42,8 @@ public final class CandidateSet {
     /** After a seed of a lower level, a worker of an older release can have added keys to its task. */
     private final Coverage level3Seeds;
 
-    private CandidateSet(List<Partitioner> hashes, Coverage seeds, Coverage level3Seeds, Round round) { this.round = round;
+    private CandidateSet(List<Partitioner> hashes, Coverage seeds, Coverage level3Seeds, Round round) {
+        this.round = round;
         this.hashes = hashes;
         this.seeds = seeds;
         this.level3Seeds = level3Seeds;
@@ -49,7 +51,9 @@ public final class CandidateSet {
 
     CandidateSet withUpdate(CandidateUpdate update, long offset) {
         if (update.kind() == CandidateUpdate.Kind.RESET) {
-            return update.partition() == round.resetCount() ? new CandidateSet(hashes, Coverage.NONE, Coverage.NONE, new Round(round.resetCount() + 1, offset)) : this;
+            return update.partition() == round.resetCount()
+                    ? new CandidateSet(hashes, Coverage.NONE, Coverage.NONE, new Round(round.resetCount() + 1, offset))
+                    : this;
         }
         List<Partitioner> remaining =
                 hashes.stream().filter(update.hashes()::contains).toList();
@@ -61,9 +65,13 @@ public final class CandidateSet {
                 seeds.withPartition(update.partition()),
                 update.level().isAtLeast(FeatureLevel.LEVEL_3)
                         ? level3Seeds.withPartition(update.partition())
-                        : level3Seeds, round.startOffset() < 0 ? new Round(0, offset) : round); }
+                        : level3Seeds,
+                round.startOffset() < 0 ? new Round(0, offset) : round);
+    }
 
-public Round getRound() { return round; }
+    public Round getRound() {
+        return round;
+    }
 
     /** Returns the candidates. Only a seed can leave none. */
     public List<Partitioner> getHashes() {

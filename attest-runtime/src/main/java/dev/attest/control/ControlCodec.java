@@ -62,7 +62,8 @@ public final class ControlCodec {
     private static final int PROPOSAL = 9;
     private static final int ENDPOINT = 10;
     private static final int PARTITIONER_REVOCATION = 11;
-    private static final int BASELINE = 34; private static final int SHARED_OUTPUT = 36;
+    private static final int BASELINE = 34;
+    private static final int SHARED_OUTPUT = 36;
     private static final int CANDIDATE_UPDATE = 33;
     private static final int PENDING_DEAD_LETTER = 44;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
@@ -116,7 +117,9 @@ public final class ControlCodec {
         } else if (record instanceof LevelHold) {
             key = "level-hold";
         } else if (record instanceof ControlRecord.Baseline baseline) {
-            key = "baseline/" + baseline.partition() + "/" + baseline.generation(); } else if (record instanceof ControlRecord.SharedOutput output) { key = "shared-output/" + output.topicId();
+            key = "baseline/" + baseline.partition() + "/" + baseline.generation();
+        } else if (record instanceof ControlRecord.SharedOutput output) {
+            key = "shared-output/" + output.topicId();
         } else if (record instanceof Member member) {
             key = "member/" + member.worker().directoryId() + "/"
                     + member.worker().processId();
@@ -146,7 +149,8 @@ public final class ControlCodec {
 
     public static byte[] encodeValue(ControlRecord record, FeatureLevel featureLevel) {
         byte[] value = encodeUnwrapped(record, selectFormatVersion(record, featureLevel));
-        return record instanceof ControlRecord.Baseline || record instanceof ControlRecord.SharedOutput
+        return record instanceof ControlRecord.Baseline
+                        || record instanceof ControlRecord.SharedOutput
                         || record instanceof CandidateUpdate
                         || record instanceof LevelHold
                         || record instanceof Member
@@ -205,7 +209,9 @@ public final class ControlCodec {
                     .writeLong(baseline.generation())
                     .writeLong(baseline.commitHash().high())
                     .writeLong(baseline.commitHash().low());
-            baseline.outputs().writeTo(writer); } else if (record instanceof ControlRecord.SharedOutput output) { writer.writeLong(SHARED_OUTPUT).writeUuid(output.topicId());
+            baseline.outputs().writeTo(writer);
+        } else if (record instanceof ControlRecord.SharedOutput output) {
+            writer.writeLong(SHARED_OUTPUT).writeUuid(output.topicId());
         } else if (record instanceof Member member) {
             writer.writeLong(MEMBER)
                     .writeWorker(member.worker())
@@ -308,7 +314,8 @@ public final class ControlCodec {
         WireReader reader = new WireReader("control record", value, MAX_FORMAT_VERSION);
         int type = reader.readCount();
         if (type >= FIRST_OPTIONAL_TYPE
-                && type != BASELINE && type != SHARED_OUTPUT
+                && type != BASELINE
+                && type != SHARED_OUTPUT
                 && type != CANDIDATE_UPDATE
                 && type != PENDING_DEAD_LETTER) {
             return new ControlRecord.Unknown(type);
@@ -342,7 +349,8 @@ public final class ControlCodec {
                         readStores(reader));
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
             case LEVEL_HOLD -> new LevelHold();
-            case SHARED_OUTPUT -> new ControlRecord.SharedOutput(reader.readUuid()); case BASELINE ->
+            case SHARED_OUTPUT -> new ControlRecord.SharedOutput(reader.readUuid());
+            case BASELINE ->
                 new ControlRecord.Baseline(
                         reader.readCount(),
                         reader.readLong(),

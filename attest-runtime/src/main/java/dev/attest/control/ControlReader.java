@@ -1,6 +1,5 @@
 package dev.attest.control;
 
-import java.util.UUID;
 import dev.attest.api.Partitioner;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
@@ -15,6 +14,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -232,9 +232,13 @@ public final class ControlReader implements ControlView, AutoCloseable {
 
     @Override
     public ControlRecord.@Nullable Baseline getBaseline(int partition) {
-        return visible.getBaseline(partition); }
+        return visible.getBaseline(partition);
+    }
 
-@Override public boolean isOutputShared(UUID topicId) { return visible.isOutputShared(topicId); }
+    @Override
+    public boolean isOutputShared(UUID topicId) {
+        return visible.isOutputShared(topicId);
+    }
 
     @Override
     public Roster getRoster() {

@@ -167,7 +167,8 @@ public sealed interface ControlRecord {
      * @param generation grows when an operator resumes the task, which supersedes the group offsets of lower generations
      * @param outputs while the commit with {@code commitHash} is the last one, the results below these offsets are no evidence
      */
-    record Baseline(int partition, long generation, CommitHash commitHash, OutputOffsets outputs) implements ControlRecord {}
+    record Baseline(int partition, long generation, CommitHash commitHash, OutputOffsets outputs)
+            implements ControlRecord {}
 
     /** Precedes a task's first result in another task's partition of the topic, whose results are then no evidence. It has no tombstone. */
     record SharedOutput(UUID topicId) implements ControlRecord {}
@@ -189,9 +190,9 @@ public sealed interface ControlRecord {
             /** The hashes agree with the state that the task already has. */
             SEED,
             /** The hashes agree with a key that waits for state. The update is void if it would leave none. */
- RESTRICTION,
- /** Every task must seed the set again. The update is void unless {@code partition} is the number of earlier resets. */
- RESET
+            RESTRICTION,
+            /** Every task must seed the set again. The update is void unless {@code partition} is the number of earlier resets. */
+            RESET
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.attest.control;
 
-import java.util.UUID;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Halt;
@@ -21,6 +20,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -38,7 +38,8 @@ public final class ControlState implements ControlView {
     private final SortedMap<String, String> errorsByKey = new TreeMap<>();
     private final Map<Integer, TaskControl> tasks = new ConcurrentHashMap<>();
     private final Set<ControlRecord.PartitionerRevocation> revocations = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, ControlRecord.Baseline> baselines = new ConcurrentHashMap<>(); private final Set<UUID> sharedOutputIds = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, ControlRecord.Baseline> baselines = new ConcurrentHashMap<>();
+    private final Set<UUID> sharedOutputIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, CandidateSet> candidateSets = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.PendingDeadLetter> pendingDeadLetters = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
@@ -186,7 +187,9 @@ public final class ControlState implements ControlView {
             raiseFeatureLevel(level.level());
         } else if (record instanceof ControlRecord.PartitionerRevocation revocation) {
             revocations.add(revocation);
-        } else if (record instanceof ControlRecord.SharedOutput output) { sharedOutputIds.add(output.topicId()); } else if (record instanceof ControlRecord.Baseline baseline) {
+        } else if (record instanceof ControlRecord.SharedOutput output) {
+            sharedOutputIds.add(output.topicId());
+        } else if (record instanceof ControlRecord.Baseline baseline) {
             baselines.merge(
                     baseline.partition(),
                     baseline,
@@ -255,9 +258,13 @@ public final class ControlState implements ControlView {
 
     @Override
     public ControlRecord.@Nullable Baseline getBaseline(int partition) {
-        return baselines.get(partition); }
+        return baselines.get(partition);
+    }
 
-@Override public boolean isOutputShared(UUID topicId) { return sharedOutputIds.contains(topicId); }
+    @Override
+    public boolean isOutputShared(UUID topicId) {
+        return sharedOutputIds.contains(topicId);
+    }
 
     @Override
     public Roster getRoster() {

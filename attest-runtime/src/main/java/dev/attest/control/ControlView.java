@@ -1,9 +1,9 @@
 package dev.attest.control;
 
-import java.util.UUID;
 import dev.attest.api.Partitioner;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The control topic, as far as this process has read it. Thread-safe. */
@@ -40,9 +40,11 @@ public interface ControlView {
     }
 
     /** Returns whether the topic has a {@link ControlRecord.SharedOutput}. */
-default boolean isOutputShared(UUID topicId) { return false; }
+    default boolean isOutputShared(UUID topicId) {
+        return false;
+    }
 
-/** Returns whether the task can have keys that contradict {@code hash}, even if it has reported that hash. */
+    /** Returns whether the task can have keys that contradict {@code hash}, even if it has reported that hash. */
     default boolean isPartitionerRevoked(int partition, Partitioner hash) {
         return true;
     }

@@ -46,7 +46,8 @@ final class CandidateGate {
             throw beginWait(
                     "the removal of a partitioner on the control topic",
                     () -> {
-                        boolean hasChanged = !candidates.getHashes().equals(hashes) || candidates.pollUnseededTask().isPresent();
+                        boolean hasChanged = !candidates.getHashes().equals(hashes)
+                                || candidates.pollUnseededTask().isPresent();
                         if (!hasChanged) {
                             candidates.requestRestriction(keyHashes);
                         }

@@ -1,10 +1,9 @@
 package dev.attest.protocol;
 
-import java.util.stream.Stream;
-import dev.attest.changelog.OutputTopics;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.LostCommitCheck;
+import dev.attest.changelog.OutputTopics;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.OutputOffsets;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class EvidenceVerification {
 
     private static final long CONTROL_POLL_INTERVAL_MS = 20;
 
-private final Follower follower;
+    private final Follower follower;
     private final Changelog changelog;
     private final Program program;
     private final LogMonitor monitor;
@@ -43,7 +43,9 @@ private final Follower follower;
     private final Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
     private final Map<String, Request<Long>> outputEndRequests = new TreeMap<>();
     private List<LostCommitCheck.OutputEnd> outputEnds = List.of();
-    private List<Request<Long>> sharedOutputAppends = List.of(); private @Nullable Request<Long> controlEndAfterFinding; private @Nullable LostCommitCheck check;
+    private List<Request<Long>> sharedOutputAppends = List.of();
+    private @Nullable Request<Long> controlEndAfterFinding;
+    private @Nullable LostCommitCheck check;
     private @Nullable String finding;
     private @Nullable Request<Long> endAfterFinding;
     private boolean hasEnded;
@@ -57,7 +59,9 @@ private final Follower follower;
         this.ownership = ownership;
         changelog = follower.getChangelog();
         changelogId = monitor.getChangelog().id();
-        List<TopicPartition> partitions = Stream.concat(program.getTopics().inputs().stream(), Stream.of(changelog.partition().topic()))
+        List<TopicPartition> partitions = Stream.concat(
+                        program.getTopics().inputs().stream(),
+                        Stream.of(changelog.partition().topic()))
                 .map(topic -> new TopicPartition(topic, changelog.partition().partition()))
                 .toList();
         groupOffsets = new Request<>(
@@ -106,9 +110,13 @@ private final Follower follower;
                 return Status.PENDING;
             }
             awaited = "the offsets of the consumer group";
-            if (!groupOffsets.poll() || !check.pollReceipt(groupOffsets.getResult(), changelogId)) { return Status.PENDING; }
+            if (!groupOffsets.poll() || !check.pollReceipt(groupOffsets.getResult(), changelogId)) {
+                return Status.PENDING;
+            }
             awaited = "the record of its shared outputs on the control topic";
-            if (!sharedOutputAppends.stream().allMatch(Request::poll)) { return Status.PENDING; }
+            if (!sharedOutputAppends.stream().allMatch(Request::poll)) {
+                return Status.PENDING;
+            }
             finding = check.findOutputEvidence();
             finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
             if (finding == null) {
@@ -124,8 +132,12 @@ private final Follower follower;
             return Status.PENDING;
         }
         awaited = "the end of the control topic";
-        if (!pollControlEnd()) { return Status.PENDING; }
-        if (hasLaterCommit(barrier) || outputEnds.stream().anyMatch(end -> ownership.control().isOutputShared(end.topicId()))) { return Status.OBSOLETE;
+        if (!pollControlEnd()) {
+            return Status.PENDING;
+        }
+        if (hasLaterCommit(barrier)
+                || outputEnds.stream().anyMatch(end -> ownership.control().isOutputShared(end.topicId()))) {
+            return Status.OBSOLETE;
         }
         hasEnded = true;
         return Status.ENDED;
@@ -135,7 +147,10 @@ private final Follower follower;
     private boolean pollControlEnd() {
         TopicPartition control = program.getTopics().getControl();
         if (controlEndAfterFinding == null) {
-            controlEndAfterFinding = new Request<>("find the end of " + control, changelog.scheduling(), () -> changelog.log().getHighWatermark(control));
+            controlEndAfterFinding = new Request<>(
+                    "find the end of " + control,
+                    changelog.scheduling(),
+                    () -> changelog.log().getHighWatermark(control));
         }
         ownership.control().expediteReads();
         changelog.scheduling().scheduleStep(CONTROL_POLL_INTERVAL_MS);
@@ -157,18 +172,24 @@ private final Follower follower;
     /** Requires a copy that has passed its barrier. */
     OutputTopics classifyOutputs() {
         CommitPoint last = follower.getCopy().getLastCommit();
-        InputProgress progress = last == null ? InputProgress.INITIAL : last.header().progress();
+        InputProgress progress =
+                last == null ? InputProgress.INITIAL : last.header().progress();
         // With another partition count than the tasks', records go to the partition of their key's hash.
         List<String> exclusive = outputEndRequests.keySet().stream()
                 .filter(topic -> monitor.getChangelog().getPartitionCount()
-                        == OutputPartitionCounts.selectCount(topic, getTopicId(topic), monitor.getPinnedPartitionCount(topic), progress))
+                        == OutputPartitionCounts.selectCount(
+                                topic, getTopicId(topic), monitor.getPinnedPartitionCount(topic), progress))
                 .toList();
         return new OutputTopics(
-                exclusive, program.getTopics().outputs().stream().filter(topic -> !exclusive.contains(topic)).toList());
+                exclusive,
+                program.getTopics().outputs().stream()
+                        .filter(topic -> !exclusive.contains(topic))
+                        .toList());
     }
 
     private UUID getTopicId(String topic) {
-        return Objects.requireNonNull(monitor.getDescription().topics().get(topic)).id();
+        return Objects.requireNonNull(monitor.getDescription().topics().get(topic))
+                .id();
     }
 
     private LostCommitCheck startCheck(PassedBarrier barrier) {
@@ -178,13 +199,17 @@ private final Follower follower;
                 .filter(monitor.getDescription().topics()::containsKey)
                 .map(this::getTopicId)
                 .filter(topicId -> !ownership.control().isOutputShared(topicId))
-                .map(topicId -> new Request<>("record the shared output with topic ID " + topicId, changelog.scheduling(),
+                .map(topicId -> new Request<>(
+                        "record the shared output with topic ID " + topicId,
+                        changelog.scheduling(),
                         () -> ownership.writer().append(new ControlRecord.SharedOutput(topicId))))
                 .toList();
         outputEnds = outputs.exclusive().stream()
                 .filter(topic -> !ownership.control().isOutputShared(getTopicId(topic)))
                 .map(topic -> new LostCommitCheck.OutputEnd(
-                        topic, getTopicId(topic), Objects.requireNonNull(outputEndRequests.get(topic)).getResult()))
+                        topic,
+                        getTopicId(topic),
+                        Objects.requireNonNull(outputEndRequests.get(topic)).getResult()))
                 .toList();
         LostCommitCheck started = new LostCommitCheck(
                 changelog,
@@ -216,6 +241,8 @@ private final Follower follower;
         return new EvidenceWriter(
                 changelog.partition(),
                 changelogId,
-                Objects.requireNonNull(check).getBaseline().generation(), outputEnds, ownership.control());
+                Objects.requireNonNull(check).getBaseline().generation(),
+                outputEnds,
+                ownership.control());
     }
 }

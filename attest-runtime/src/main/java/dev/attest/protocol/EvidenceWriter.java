@@ -1,36 +1,43 @@
 package dev.attest.protocol;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import dev.attest.log.WriteReceipt;
-import dev.attest.control.ControlView;
 import dev.attest.changelog.LostCommitCheck;
 import dev.attest.changelog.OutputHeader;
 import dev.attest.commit.Participant;
+import dev.attest.control.ControlView;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.WriteReceipt;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes what the {@link LostCommitCheck} of a later owner needs to know about a running task's commits. */
 public final class EvidenceWriter {
     private final TopicPartition changelog;
     private final UUID changelogId;
-    private final long generation; private final ControlView control;
+    private final long generation;
+    private final ControlView control;
     private final Map<TopicPartition, UUID> outputIds = new HashMap<>();
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
 
     EvidenceWriter(
-            TopicPartition changelog, UUID changelogId, long generation, List<LostCommitCheck.OutputEnd> outputEnds, ControlView control) { this.control = control; this.changelog = changelog;
+            TopicPartition changelog,
+            UUID changelogId,
+            long generation,
+            List<LostCommitCheck.OutputEnd> outputEnds,
+            ControlView control) {
+        this.control = control;
+        this.changelog = changelog;
         this.changelogId = changelogId;
         this.generation = generation;
         for (LostCommitCheck.OutputEnd end : outputEnds) {

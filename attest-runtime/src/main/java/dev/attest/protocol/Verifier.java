@@ -1,9 +1,9 @@
 package dev.attest.protocol;
 
-import dev.attest.changelog.LostMarkerCheck;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.changelog.LostMarkerCheck;
 import dev.attest.changelog.Tear;
 import dev.attest.changelog.TearCheck;
 import dev.attest.control.LogMonitor;
@@ -44,7 +44,9 @@ public final class Verifier {
 
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
-    private @Nullable TearCheck tearCheck; private @Nullable LostMarkerCheck markerCheck; private long lastMarkerCheckMs = Long.MIN_VALUE;
+    private @Nullable TearCheck tearCheck;
+    private @Nullable LostMarkerCheck markerCheck;
+    private long lastMarkerCheckMs = Long.MIN_VALUE;
     private @Nullable CompletableFuture<?> repair;
     private long lastProgressMs;
     private long observedProgressCount;
@@ -112,7 +114,9 @@ public final class Verifier {
         }
         PassedBarrier passed = pollBarrier();
         boolean hasOffsets = offsets.poll();
-        if (passed == null) { pollLostMarkerCheck(); waitFor(
+        if (passed == null) {
+            pollLostMarkerCheck();
+            waitFor(
                     barrier == null
                             ? claim.describeWait()
                             : barrier.getOffset() < 0
@@ -163,7 +167,9 @@ public final class Verifier {
         if (tearCheck == null) {
             CommitPoint last = follower.getCopy().getLastCommit();
             tearCheck = new TearCheck(changelog, last == null ? 0 : last.offset(), passed.getOffset());
- tearCheck.includeUnindexed(evidence.classifyOutputs()); } if (!tearCheck.poll()) {
+            tearCheck.includeUnindexed(evidence.classifyOutputs());
+        }
+        if (!tearCheck.poll()) {
             waitFor(tearCheck.describeWait());
             return false;
         }
@@ -184,7 +190,9 @@ public final class Verifier {
 
     /** Checks again each time that the copy has waited a quarter of the timeout for its barrier. */
     private void pollLostMarkerCheck() {
-        if (markerCheck == null && hasAppendedBarrier() && scheduling.hasReached(Math.max(lastProgressMs, lastMarkerCheckMs) + timeoutMs / 4)) {
+        if (markerCheck == null
+                && hasAppendedBarrier()
+                && scheduling.hasReached(Math.max(lastProgressMs, lastMarkerCheckMs) + timeoutMs / 4)) {
             markerCheck = new LostMarkerCheck(changelog);
         }
         if (markerCheck != null && markerCheck.poll()) {

@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.stream.Stream;
-import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LostCommitCheck;
@@ -11,6 +9,7 @@ import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
+import dev.attest.log.WriteReceipt;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 last,
                 last == null ? OutputOffsets.EMPTY : readOutputOffsets(source, partition, last),
                 control.getBaseline(partition));
-        List<TopicPartition> candidates = new ArrayList<>(List.of(source.openChangelog(partition).partition()));
+        List<TopicPartition> candidates =
+                new ArrayList<>(List.of(source.openChangelog(partition).partition()));
 
         for (var topic : description.topics().entrySet()) {
             TopicPartition name = new TopicPartition(topic.getKey(), partition);
@@ -57,11 +58,10 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
         UUID changelogId = source.getIdentity(partition).changelogTopicId();
-scheduling.waitUntil("the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
-LostCommits evidence = new LostCommits(
-                check.findOutputEvidence(),
-                check.findGroupEvidence(
-                        groupOffsets, changelogId));
+        scheduling.waitUntil(
+                "the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
+        LostCommits evidence =
+                new LostCommits(check.findOutputEvidence(), check.findGroupEvidence(groupOffsets, changelogId));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null
                         || Objects.equals(
@@ -99,7 +99,12 @@ LostCommits evidence = new LostCommits(
                 "the consumer group's offsets", log.getSource().getLog().fetchPublishedOffsets(candidates));
         ControlRecord.Baseline previous = log.getControl().getBaseline(partition);
         // The group's generation is the higher one after a loss of the control topic.
-        long generation = Stream.concat(PublishedCommit.streamCommits(groupOffsets).map(PublishedCommit::generation), groupOffsets.values().stream().flatMap(offset -> WriteReceipt.decodeOffset(offset).stream()).map(receipt -> receipt.origin().generation())).mapToLong(Long::longValue)
+        long generation = Stream.concat(
+                        PublishedCommit.streamCommits(groupOffsets).map(PublishedCommit::generation),
+                        groupOffsets.values().stream()
+                                .flatMap(offset -> WriteReceipt.decodeOffset(offset).stream())
+                                .map(receipt -> receipt.origin().generation()))
+                .mapToLong(Long::longValue)
                 .reduce(previous == null ? 0 : previous.generation(), Math::max);
         CommitHeader last = log.findLastCommit(partition);
         log.readBack(log.getControlWriter()

@@ -1,7 +1,5 @@
 package dev.attest.task;
 
-import java.util.Set;
-import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.ChainMonitor;
 import dev.attest.changelog.Changelog;
@@ -10,6 +8,7 @@ import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.WriteReceipt;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
@@ -33,6 +32,7 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -366,9 +366,12 @@ final class ActiveTask implements Participant {
     }
 
     @Override
-    public WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) { return state.getEvidenceWriter().findReceiptOrigin(outputs); }
+    public WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) {
+        return state.getEvidenceWriter().findReceiptOrigin(outputs);
+    }
 
-    @Override public void onOutputsCommitted(TransactionWriter writer) {
+    @Override
+    public void onOutputsCommitted(TransactionWriter writer) {
         state.getEvidenceWriter().updateOutputOffsets(writer);
     }
 

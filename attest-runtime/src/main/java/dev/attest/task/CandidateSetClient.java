@@ -1,10 +1,5 @@
 package dev.attest.task;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.TopicPartition;
-import dev.attest.log.Log;
-import dev.attest.log.LeaderChanges;
-import dev.attest.runtime.Request;
 import dev.attest.api.Partitioner;
 import dev.attest.control.Agreement;
 import dev.attest.control.CandidateSet;
@@ -12,10 +7,15 @@ import dev.attest.control.ControlRecord.CandidateUpdate;
 import dev.attest.control.ControlView;
 import dev.attest.control.Reconciler;
 import dev.attest.control.WorkerId;
+import dev.attest.log.LeaderChanges;
+import dev.attest.log.Log;
 import dev.attest.program.PartitionerCandidates;
+import dev.attest.runtime.Request;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.OptionalInt;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,13 +32,18 @@ final class CandidateSetClient implements PartitionerCandidates {
     private final WorkerId worker;
     private final TaskHost host;
     private final Reconciler reconciler;
-    private final Log log; private final TopicPartition controlPartition; private boolean needsWarning; private @Nullable Request<LeaderChanges> elections;
-/** The set at the start of {@link #elections}. */
-private @Nullable CandidateSet checkedCandidates;
+    private final Log log;
+    private final TopicPartition controlPartition;
+    private boolean needsWarning;
+    private @Nullable Request<LeaderChanges> elections;
+    /** The set at the start of {@link #elections}. */
+    private @Nullable CandidateSet checkedCandidates;
 
     CandidateSetClient(int partition, Agreement agreement, WorkerContext context, TaskHost host) {
         this.partition = partition;
-        this.host = host; log = context.log(); controlPartition = context.program().getTopics().getControl();
+        this.host = host;
+        log = context.log();
+        controlPartition = context.program().getTopics().getControl();
         taskCount = context.monitor().getChangelog().getPartitionCount();
         epoch = agreement.getCandidateEpoch();
         control = context.ownership().control();
@@ -51,7 +56,9 @@ private @Nullable CandidateSet checkedCandidates;
     public List<Partitioner> getHashes() {
         CandidateSet candidates = control.getCandidateSet(epoch);
         FeatureLevel level = control.getFeatureLevel();
-        boolean canBeSeeded = level.isAtLeast(FeatureLevel.LEVEL_3) || candidates.findUnseededPartition(0, level) >= taskCount || canAllWorkersSeed(level);
+        boolean canBeSeeded = level.isAtLeast(FeatureLevel.LEVEL_3)
+                || candidates.findUnseededPartition(0, level) >= taskCount
+                || canAllWorkersSeed(level);
         return canBeSeeded ? candidates.getHashes() : List.of();
     }
 
@@ -97,13 +104,17 @@ private @Nullable CandidateSet checkedCandidates;
         CandidateSet.Round round = candidates.getRound();
         if (elections == null || !candidates.equals(checkedCandidates)) {
             checkedCandidates = candidates;
-            elections = new Request<>("find the leader changes of " + controlPartition, host, () -> log.findLeaderChanges(controlPartition, 0, round.startOffset()));
+            elections = new Request<>(
+                    "find the leader changes of " + controlPartition,
+                    host,
+                    () -> log.findLeaderChanges(controlPartition, 0, round.startOffset()));
         }
         if (!elections.poll()) {
             return;
         }
         // An election can have lost a removal on which a task's state depends. Its next seed repeats that removal.
-        boolean areSeedsStale = elections.getResult().offsets().stream().anyMatch(offset -> offset > round.startOffset());
+        boolean areSeedsStale =
+                elections.getResult().offsets().stream().anyMatch(offset -> offset > round.startOffset());
         elections = null;
         if (areSeedsStale && canAllWorkersSeed(level)) {
             appendUpdate(CandidateUpdate.Kind.RESET, round.resetCount(), level, Partitioner.HASHES);
@@ -122,9 +133,11 @@ private @Nullable CandidateSet checkedCandidates;
         if (reconciler.pollReady()) {
             reconciler.append(new CandidateUpdate(host.createId(), epoch, kind, index, level, List.copyOf(hashes)));
         }
-        scheduleReadBack(); }
+        scheduleReadBack();
+    }
 
-private void scheduleReadBack() { control.expediteReads();
+    private void scheduleReadBack() {
+        control.expediteReads();
         host.scheduleStep(READ_BACK_INTERVAL_MS);
     }
 }

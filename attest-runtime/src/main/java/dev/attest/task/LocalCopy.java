@@ -187,7 +187,7 @@ final class LocalCopy implements Replica {
             return;
         }
         for (Truncator truncator : truncators) {
-            truncator.truncate(last.header(), context.log(), context.monitor());
+            truncator.truncate(last.header(), context.log(), context.monitor(), context.tearScan());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.changelog.TearScan;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
@@ -23,4 +24,5 @@ public record WorkerContext(
         WorkerListener listener,
         PeerNetwork peers,
         TransferService transfers,
-        SharedQueries queries) {}
+        SharedQueries queries,
+        TearScan tearScan) {}

@@ -1,6 +1,7 @@
 package dev.attest.worker;
 
 import dev.attest.changelog.CommittedInputSearch;
+import dev.attest.changelog.TearScan;
 import dev.attest.changelog.UnreadInputSearch;
 import dev.attest.control.ControlNotifier;
 import dev.attest.control.ControlReader;
@@ -120,7 +121,8 @@ final class ControlLoop extends Loop {
                 environment.listener(),
                 environment.peers(),
                 new TransferService(environment.peers(), environment.transferSettings(), environment.clock()),
-                new SharedQueries(log, program.getTopics(), monitor, environment.clock()));
+                new SharedQueries(log, program.getTopics(), monitor, environment.clock()),
+                new TearScan(log, program.getTopics().getChangelog(), settings.truncationDelayMs()));
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())
@@ -230,6 +232,7 @@ final class ControlLoop extends Loop {
         }
         if (placement != null && exitAnnouncement == null) {
             lostTail.poll(this);
+            context.tearScan().poll(context.monitor().getChangelog().getPartitionCount(), this);
             if (peerAgent != null && context.monitor().getFault() == null) {
                 peerAgent.poll(placement::listLiveWorkers);
             }

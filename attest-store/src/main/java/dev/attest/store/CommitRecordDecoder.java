@@ -97,7 +97,9 @@ public final class CommitRecordDecoder {
     public static boolean isLastPart(byte[] part) {
         ByteReader input = new ByteReader(part);
         try {
-            return FormatVersion.findByNumber(input.readByte()) != null && input.readVarInt() >= 0 && input.readVarInt() == 0;
+            return FormatVersion.findByNumber(input.readByte()) != null
+                    && input.readVarInt() >= 0
+                    && input.readVarInt() == 0;
         } catch (CorruptionException e) {
             return false;
         }

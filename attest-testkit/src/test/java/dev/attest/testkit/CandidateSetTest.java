@@ -162,7 +162,8 @@ class CandidateSetTest {
         assertThat(listPartitionsWithState(KEY)).containsExactly(0);
     }
 
-    @Test void heldFeatureLevelProtectsToo() {
+    @Test
+    void heldFeatureLevelProtectsToo() {
         appendControlRecord(new ControlRecord.LevelHold());
         deployment.deploy(defineChecked(LEARNED), 0);
         processKey(KEY, 0);

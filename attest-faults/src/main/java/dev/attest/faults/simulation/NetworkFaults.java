@@ -4,7 +4,6 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogDescription;
-import dev.attest.log.Topics;
 import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
@@ -15,7 +14,6 @@ import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import dev.attest.worker.WorkerStatus;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -124,14 +122,6 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
 
     /** Lets coordinators decide the next transactions both ways, so that a repair can be torn too. */
     void tearTransactions() {
-        // The evidence in a repartition topic lasts for the truncation delay, and TOMBSTONE_EXPIRY lets a day pass.
-        boolean canTruncate = environment.scenario().settings().truncationDelayMs()
-                        < Duration.ofHours(1).toMillis()
-                || environment.scenario().faults().contains(Fault.TOMBSTONE_EXPIRY);
-        Topics topics = environment.getTopics();
-        if (canTruncate && !Collections.disjoint(topics.managed(), topics.outputs())) {
-            return;
-        }
         SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
         for (int count = getScheduler().getRandom().nextInt(1, 4); count > 0; count--) {
             long salt = environment.drawSeed();

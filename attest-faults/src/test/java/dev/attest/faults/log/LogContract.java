@@ -1,7 +1,5 @@
 package dev.attest.faults.log;
 
-import dev.attest.log.WriteReceipt;
-import dev.attest.log.TaskOutputs;
 import static dev.attest.faults.log.LogFixture.PARTITION_COUNT;
 import static dev.attest.faults.log.LogFixture.createRecord;
 import static dev.attest.faults.log.LogFixture.encode;
@@ -18,7 +16,9 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
+import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.WriteReceipt;
 import dev.attest.store.InputPosition;
 import java.util.List;
 import java.util.Map;
@@ -128,16 +128,23 @@ abstract class LogContract {
         TopicPartition output = fixture.getOutput(1);
         var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3);
 
-        fixture.waitFor(openWriter(UUID.randomUUID()).commit(List.of(createRecord(output, "result")), List.of(createRecord(changelog, "commit")),
-                List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), origin))));
+        fixture.waitFor(openWriter(UUID.randomUUID())
+                .commit(
+                        List.of(createRecord(output, "result")),
+                        List.of(createRecord(changelog, "commit")),
+                        List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), origin))));
 
-        PublishedOffset published = fixture.waitFor(log.fetchPublishedOffsets(List.of(changelog))).get(changelog);
-        BatchHeader index = fixture.waitFor(log.readBatches(changelog, 1)).batches().get(0);
+        PublishedOffset published =
+                fixture.waitFor(log.fetchPublishedOffsets(List.of(changelog))).get(changelog);
+        BatchHeader index =
+                fixture.waitFor(log.readBatches(changelog, 1)).batches().get(0);
         assertThat(published.offset()).isEqualTo(-1);
-        assertThat(WriteReceipt.decodeOffset(published)).contains(new WriteReceipt(origin, index.getTransactionId(), 1));
+        assertThat(WriteReceipt.decodeOffset(published))
+                .contains(new WriteReceipt(origin, index.getTransactionId(), 1));
     }
 
-    @Test void batchHeadersIdentifyTransactionsAndTheirProducers() {
+    @Test
+    void batchHeadersIdentifyTransactionsAndTheirProducers() {
         TopicPartition output = fixture.getOutput(0);
         TransactionWriter writer = openWriter(UUID.randomUUID());
         fixture.waitFor(fixture.commit(writer, "1"));

@@ -1,9 +1,7 @@
 package dev.attest.faults.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.ResultPolicy;
@@ -87,9 +85,11 @@ class LostCommitsTest extends RecoveryTestBase {
 
         stopWorker();
         abortTransaction.run();
-        
+
         runAction(RecoveryTestBase::resumeTask);
-        assertThat(countResultsOfOneMoreInput()).as("results of the two inputs since the loss").isEqualTo(2);
+        assertThat(countResultsOfOneMoreInput())
+                .as("results of the two inputs since the loss")
+                .isEqualTo(2);
     }
 
     @Test

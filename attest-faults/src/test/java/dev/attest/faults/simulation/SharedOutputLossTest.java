@@ -1,16 +1,16 @@
 package dev.attest.faults.simulation;
 
-import java.util.function.Predicate;
-import java.util.List;
-import dev.attest.faults.simulation.history.History;
-import dev.attest.recovery.Resume;
-import dev.attest.task.PhaseName;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.Resume;
+import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,15 +31,22 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
     @Test
     void noResultRepeatsWhileTheGroupLags() {
         assertThat(countRepeatedResults(this::isInput)).as("repeated results").isZero();
-        assertThat(fleet.listCopies(0)).singleElement().satisfies(copy -> assertThat(copy.verdict().reason()).contains("has lost the record of"));
+        assertThat(fleet.listCopies(0))
+                .singleElement()
+                .satisfies(copy -> assertThat(copy.verdict().reason()).contains("has lost the record of"));
     }
 
     @Test
     void resumeSupersedesTheReceipt() {
         assertThat(countRepeatedResults(this::isInput)).isZero();
 
-        assertThat(new RecoverProcess(environment, fleet, new History(environment.workload(), 2), fleet.machines().get(0).getDisk())
-                .runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.REPEAT))).isTrue();
+        assertThat(new RecoverProcess(
+                                environment,
+                                fleet,
+                                new History(environment.workload(), 2),
+                                fleet.machines().get(0).getDisk())
+                        .runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.REPEAT)))
+                .isTrue();
         runFor(20_000);
 
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
@@ -51,13 +58,12 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
 
     @Test
     @KnownBug("repeated results")
-    void noResultRepeatsAfterTheGroupLosesItsReceiptToo() { assertThat(countRepeatedResults(topic -> true))
-                .as("repeated results")
-                .isZero();
+    void noResultRepeatsAfterTheGroupLosesItsReceiptToo() {
+        assertThat(countRepeatedResults(topic -> true)).as("repeated results").isZero();
     }
 
     /** The group keeps its offsets from before the lost commit in the topics that {@code isOffsetStale} selects. */
-private int countRepeatedResults(Predicate<String> isOffsetStale) {
+    private int countRepeatedResults(Predicate<String> isOffsetStale) {
         startWorkers(1, 0, 2, 5_000);
         producer.stop();
         runFor(10_000);
@@ -73,7 +79,11 @@ private int countRepeatedResults(Predicate<String> isOffsetStale) {
 
         machine.replaceDisk(earlierDisk);
         changelog.loseTail(earlierEnd);
-        earlierOffsets.forEach((partition, offset) -> { if (isOffsetStale.test(partition.topic())) { environment.cluster().getGroupOffsets().put(partition, offset); } });
+        earlierOffsets.forEach((partition, offset) -> {
+            if (isOffsetStale.test(partition.topic())) {
+                environment.cluster().getGroupOffsets().put(partition, offset);
+            }
+        });
         runFor(20_000);
         return countResults() - resultCount;
     }

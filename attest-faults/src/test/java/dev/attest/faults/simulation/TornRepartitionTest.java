@@ -8,11 +8,17 @@ import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
 import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tears the transactions of a job whose tasks all write to each partition of a repartition topic. */
 class TornRepartitionTest extends LoadedFleetTestBase {
@@ -35,6 +41,61 @@ class TornRepartitionTest extends LoadedFleetTestBase {
         environment.cluster().setListener(observer);
         recorder.addInvariant(new ExactlyOnce(history));
         recorder.addInvariant(new HaltsOnlyOnDamage());
+    }
+
+    @Override
+    long getTruncationDelayMs() {
+        return 2_000;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void truncationWaitsForTheRepairOfATaskThatIsDown(boolean isStageAborted) {
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+        String stage = environment.getTopics().managed().get(0);
+        Set<TopicPartition> partitions = new HashSet<>();
+        List<SimulatedPartition> changelogs = List.of();
+        Optional<TopicPartition> target = Optional.empty();
+        for (int attempt = 0; attempt < 100 && target.isEmpty(); attempt++) {
+            runFor(5_000);
+            partitions.clear();
+            environment
+                    .cluster()
+                    .getTransactionLog()
+                    .tearTransaction(new SimulatedTransactionLog.Conflict(false, partition -> {
+                        partitions.add(partition);
+                        return partition.topic().equals(stage) == isStageAborted;
+                    }));
+            assertThat(scheduler.runUntil(() -> !partitions.isEmpty(), 10_000)).isTrue();
+            String changelogTopic = environment.getTopics().getChangelog();
+            changelogs = partitions.stream()
+                    .filter(partition -> partition.topic().equals(changelogTopic))
+                    .map(environment.cluster()::getPartition)
+                    .toList();
+            // The task that reads and truncates this partition is not in the transaction, and so can run.
+            target = partitions.stream()
+                    .filter(partition -> partition.topic().equals(stage)
+                            && !partitions.contains(new TopicPartition(changelogTopic, partition.partition())))
+                    .findFirst();
+        }
+        SimulatedPartition stagePartition = environment.cluster().getPartition(target.orElseThrow());
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+        changelogs.forEach(SimulatedPartition::beginOutage);
+        fleet.machines().get(0).setEnabled(true);
+        runFor(60_000);
+        long endOffset = stagePartition.getOffsets().end();
+
+        changelogs.forEach(SimulatedPartition::endOutage);
+        runFor(60_000);
+        producer.stop();
+        producer.appendToAll();
+        runFor(60_000);
+
+        assertThat(observer.hasTornTransaction()).isFalse();
+        assertThat(history.getUnprocessedCount()).isZero();
+        assertThat(stagePartition.getOffsets().start()).isGreaterThan(endOffset);
     }
 
     @Test

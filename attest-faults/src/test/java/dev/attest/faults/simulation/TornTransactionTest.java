@@ -106,8 +106,10 @@ class TornTransactionTest extends LoadedFleetTestBase {
         startWorkers(1, 0, taskCount, 10_000);
         environment.cluster().setOmittingOutputIndexes(true);
         environment.cluster().setOmittingChangelogHeaders(true);
- runFor(2_000);
- stopWorkerAtConflict(false, partition -> isChangelog(partition) == isChangelogAborted); environment.cluster().setOmittingOutputIndexes(false);environment.cluster().setOmittingChangelogHeaders(false);
+        runFor(2_000);
+        stopWorkerAtConflict(false, partition -> isChangelog(partition) == isChangelogAborted);
+        environment.cluster().setOmittingOutputIndexes(false);
+        environment.cluster().setOmittingChangelogHeaders(false);
         restartWorker();
 
         assertOneResultPerInput();

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka;
 
-import java.util.function.Predicate;
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LeaderChanges;
@@ -40,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,7 +75,8 @@ public final class KafkaLog implements Log {
     private final FenceWarmUp fenceWarmUp;
     private final ClusterInspector inspector;
     private final PartitionCountCheck partitionCounts;
-    private final OffsetPublisher offsetPublisher; private final ReceiptPublisher receiptPublisher;
+    private final OffsetPublisher offsetPublisher;
+    private final ReceiptPublisher receiptPublisher;
     private final PublishedOffsetLookup publishedOffsets;
     private final ProducerQuota quota = new ProducerQuota();
     private final Map<String, Appender> appenders = new HashMap<>();
@@ -113,7 +114,8 @@ public final class KafkaLog implements Log {
         inspector = new ClusterInspector(requests);
         partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION, PARTITION_COUNT_CONNECTION);
         publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
-        receiptPublisher = new ReceiptPublisher(requests, publishedOffsets, topics.applicationId()); offsetPublisher = new OffsetPublisher(
+        receiptPublisher = new ReceiptPublisher(requests, publishedOffsets, topics.applicationId());
+        offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
     }
 
@@ -224,7 +226,9 @@ public final class KafkaLog implements Log {
                                 () -> new TransactionalProducer(
                                         settings.createWriterSettings(topics.getTransactionalId(producerId)),
                                         throttle,
-                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE), receiptPublisher), listTransactionalTopics()));
+                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE),
+                                        receiptPublisher),
+                                listTransactionalTopics()));
     }
 
     @Override
@@ -419,11 +423,15 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Boolean> isSessionProducer(long producerId) { return hasSessionInState(producerId, state -> true); }
+    public CompletableFuture<Boolean> isSessionProducer(long producerId) {
+        return hasSessionInState(producerId, state -> true);
+    }
 
     @Override
     public CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId) {
-        return markerGuard != null ? CompletableFuture.completedFuture(false) : hasSessionInState(producerId, Set.of("CompleteCommit", "CompleteAbort", "Empty")::contains);
+        return markerGuard != null
+                ? CompletableFuture.completedFuture(false)
+                : hasSessionInState(producerId, Set.of("CompleteCommit", "CompleteAbort", "Empty")::contains);
     }
 
     private CompletableFuture<Boolean> hasSessionInState(long producerId, Predicate<String> isExpectedState) {
@@ -431,7 +439,9 @@ public final class KafkaLog implements Log {
                 "find the transactional ID of producer ID " + producerId,
                 () -> TransactionalIdLookup.listTransactionalIds(requests, producerId)
                         .thenApply(ids -> ids.stream()
-                                .anyMatch(id -> topics.findSessionId(id.transactionalId()).isPresent() && isExpectedState.test(id.transactionState()))));
+                                .anyMatch(id -> topics.findSessionId(id.transactionalId())
+                                                .isPresent()
+                                        && isExpectedState.test(id.transactionState()))));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.attest.log.kafka;
 
-import dev.attest.log.WriteReceipt;
 import dev.attest.log.PublishedOffset;
+import dev.attest.log.WriteReceipt;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorRoute;
 import dev.attest.log.kafka.protocol.RequestLoop;
@@ -98,8 +98,11 @@ final class PublishedOffsetLookup implements RequestType<List<TopicPartition>, M
             for (TopicPartition partition : partitions) {
                 var result = Objects.requireNonNull(results.get(partition));
                 Errors.forCode(result.errorCode()).maybeThrow();
-                var published = new PublishedOffset(result.committedOffset(), Objects.requireNonNullElse(result.metadata(), ""));
-if (published.offset() >= 0 || WriteReceipt.decodeOffset(published).isPresent()) { offsets.put(partition, published);
+                var published = new PublishedOffset(
+                        result.committedOffset(), Objects.requireNonNullElse(result.metadata(), ""));
+                if (published.offset() >= 0
+                        || WriteReceipt.decodeOffset(published).isPresent()) {
+                    offsets.put(partition, published);
                 }
             }
             return offsets;

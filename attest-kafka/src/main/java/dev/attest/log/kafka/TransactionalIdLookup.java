@@ -1,6 +1,5 @@
 package dev.attest.log.kafka;
 
-import org.apache.kafka.common.message.ListTransactionsResponseData.TransactionState;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListTransactionsRequest;
 import org.apache.kafka.common.requests.ListTransactionsResponse;
@@ -35,7 +35,8 @@ final class TransactionalIdLookup {
                 .thenApply(Stream::toList);
     }
 
-    private static CompletableFuture<Stream<TransactionState>> askBroker(RequestLoop loop, Node broker, long producerId) {
+    private static CompletableFuture<Stream<TransactionState>> askBroker(
+            RequestLoop loop, Node broker, long producerId) {
         var request = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
         return loop.call(connections -> broker, POLICY, new ListTransactionsRequest.Builder(request), response -> {
             var data = ((ListTransactionsResponse) response).data();

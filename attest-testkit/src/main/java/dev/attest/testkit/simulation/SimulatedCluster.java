@@ -68,7 +68,7 @@ public final class SimulatedCluster {
     private long maxMarkerDelayMs = 5;
     private long tombstoneRetentionMs = Long.MAX_VALUE;
     private boolean isOmittingOutputIndexes;
- private boolean isOmittingChangelogHeaders;
+    private boolean isOmittingChangelogHeaders;
 
     public SimulatedCluster(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -178,7 +178,8 @@ public final class SimulatedCluster {
     }
 
     boolean hasWrittenAllMarkers(long producerId) {
-        return transactionalIds.values().stream().anyMatch(id -> id.getKafkaProducerId() == producerId && id.hasAllMarkers());
+        return transactionalIds.values().stream()
+                .anyMatch(id -> id.getKafkaProducerId() == producerId && id.hasAllMarkers());
     }
 
     boolean isSessionProducer(long producerId) {
@@ -305,9 +306,13 @@ public final class SimulatedCluster {
     }
 
     /** Lets writers drop the headers of changelog records, which releases before 0.3.0 do not have. */
-    public void setOmittingChangelogHeaders(boolean value) { isOmittingChangelogHeaders = value; }
+    public void setOmittingChangelogHeaders(boolean value) {
+        isOmittingChangelogHeaders = value;
+    }
 
-    boolean isOmittingChangelogHeaders() { return isOmittingChangelogHeaders; }
+    boolean isOmittingChangelogHeaders() {
+        return isOmittingChangelogHeaders;
+    }
 
     boolean isOmittingOutputIndexes() {
         return isOmittingOutputIndexes;

@@ -252,11 +252,15 @@ public final class SimulatedLog implements Log {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),
                 DELIVERY_TIMEOUT_MS,
-                () -> cluster.isSessionProducer(producerId)); }
+                () -> cluster.isSessionProducer(producerId));
+    }
 
     @Override
     public CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId) {
-        return connection.call(new Route(Route.Kind.ADMIN, "transactions"), DELIVERY_TIMEOUT_MS, () -> cluster.hasWrittenAllMarkers(producerId));
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "transactions"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.hasWrittenAllMarkers(producerId));
     }
 
     @Override

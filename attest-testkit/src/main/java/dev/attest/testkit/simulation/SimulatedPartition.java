@@ -123,11 +123,16 @@ public final class SimulatedPartition {
      * @return the equivalent of {@code kafka-transactions abort}
      */
     public Runnable loseLastMarker() {
-        Entry marker = entries.stream().filter(entry -> entry.record() == null).reduce((first, second) -> second).orElseThrow();
+        Entry marker = entries.stream()
+                .filter(entry -> entry.record() == null)
+                .reduce((first, second) -> second)
+                .orElseThrow();
         SimulatedTransaction transaction = Objects.requireNonNull(marker.transaction());
         loseTail(marker.offset());
         lostMarkers.remove(transaction);
-        entries.stream().filter(entry -> transaction.equals(entry.transaction())).forEach(entry -> firstUnstableOffsets.putIfAbsent(transaction, entry.offset()));
+        entries.stream()
+                .filter(entry -> transaction.equals(entry.transaction()))
+                .forEach(entry -> firstUnstableOffsets.putIfAbsent(transaction, entry.offset()));
         return () -> {
             transaction.abortPartition(name);
             appendMarker(transaction);

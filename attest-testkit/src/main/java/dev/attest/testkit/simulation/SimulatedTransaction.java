@@ -85,7 +85,10 @@ public final class SimulatedTransaction {
     }
 
     /** Replaces the decision in {@code partition} with an abort that no coordinator has written. */
-    void abortPartition(TopicPartition partition) { committedPartitions.remove(partition); coordinatorEpoch = -1; }
+    void abortPartition(TopicPartition partition) {
+        committedPartitions.remove(partition);
+        coordinatorEpoch = -1;
+    }
 
     boolean isOpen() {
         return isOpen;

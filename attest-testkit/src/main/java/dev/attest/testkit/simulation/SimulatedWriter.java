@@ -1,6 +1,5 @@
 package dev.attest.testkit.simulation;
 
-import dev.attest.log.WriteReceipt;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LogException;
 import dev.attest.log.MarkerCheck;
@@ -8,6 +7,7 @@ import dev.attest.log.OutputIndexer;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.WriteReceipt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -125,8 +125,10 @@ final class SimulatedWriter implements TransactionWriter {
             outputs.forEach(records::add);
             outputCount = records.size();
             changelogCount = changelog.size();
-            changelog.forEach(record -> records.add(cluster.isOmittingChangelogHeaders()
- ? new ProducerRecord<>(record.topic(), record.partition(), record.key(), record.value()) : record));
+            changelog.forEach(record -> records.add(
+                    cluster.isOmittingChangelogHeaders()
+                            ? new ProducerRecord<>(record.topic(), record.partition(), record.key(), record.value())
+                            : record));
             records.addAll(indexer.createIndexes(listIndexedTasks(), coordinatorEpoch));
         }
 
@@ -203,16 +205,30 @@ final class SimulatedWriter implements TransactionWriter {
 
         private void sendCommitRequest() {
             if (records.addAll(indexer.createCorrections(listIndexedTasks(), coordinatorEpoch, firstOffsets))) {
-                start(); return; }
-            var receipts = WriteReceipt.createOffsets(listIndexedTasks(), Objects.requireNonNull(transactionId), changelog -> Objects.requireNonNull(lastOffsets.get(changelog)));
-            if (receipts.isEmpty()) { endTransaction(); return; }
-            sendRequest(SimulatedLog.GROUP_ROUTE, SimulatedLog.DELIVERY_TIMEOUT_MS, () -> {
-                cluster.getGroupOffsets().putAll(receipts);
-                return true;
-            }, this::endTransaction);
+                start();
+                return;
+            }
+            var receipts = WriteReceipt.createOffsets(
+                    listIndexedTasks(),
+                    Objects.requireNonNull(transactionId),
+                    changelog -> Objects.requireNonNull(lastOffsets.get(changelog)));
+            if (receipts.isEmpty()) {
+                endTransaction();
+                return;
+            }
+            sendRequest(
+                    SimulatedLog.GROUP_ROUTE,
+                    SimulatedLog.DELIVERY_TIMEOUT_MS,
+                    () -> {
+                        cluster.getGroupOffsets().putAll(receipts);
+                        return true;
+                    },
+                    this::endTransaction);
         }
 
-        private void endTransaction() { sendRequest( id.getRoute(),
+        private void endTransaction() {
+            sendRequest(
+                    id.getRoute(),
                     SimulatedConnection.NO_TIMEOUT,
                     () -> id.commit(epoch, number) ? true : null,
                     this::confirmCommit);

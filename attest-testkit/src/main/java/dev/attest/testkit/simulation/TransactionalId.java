@@ -61,9 +61,11 @@ final class TransactionalId {
         currentEpoch++;
     }
 
-    boolean hasAllMarkers() { return current == null || current.isComplete(); }
+    boolean hasAllMarkers() {
+        return current == null || current.isComplete();
+    }
 
-/** The described epoch also grows with each commit, as on Kafka. */
+    /** The described epoch also grows with each commit, as on Kafka. */
     Description describeState() {
         int epoch = currentEpoch + commitCount;
         TransactionState loadedState = cluster.getTransactionLog().findLoadedState(this);

@@ -1,9 +1,10 @@
 package dev.attest.log.kafka.protocol;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import dev.attest.log.PublishedOffset;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+
 /** Stores the {@link dev.attest.log.WriteReceipt}s of a transaction. */
 @FunctionalInterface
 public interface ReceiptSink {

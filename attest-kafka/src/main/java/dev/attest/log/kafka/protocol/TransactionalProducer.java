@@ -1,14 +1,12 @@
 package dev.attest.log.kafka.protocol;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletionException;
-import dev.attest.log.WriteReceipt;
-import dev.attest.log.TransactionId;
 import dev.attest.log.BatchSource;
 import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter.Timings;
+import dev.attest.log.WriteReceipt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -63,11 +63,13 @@ public final class TransactionalProducer implements AutoCloseable {
     private final BrokerConnections connections;
     private final CoordinatorClient coordinator;
     private final ProducerThrottle throttle;
-    private final BatchSender sender; private final ReceiptSink receiptSink;
+    private final BatchSender sender;
+    private final ReceiptSink receiptSink;
     private final OutputIndexer indexer = new OutputIndexer(MAX_SEARCH_DISTANCE);
     private final Set<TopicPartition> addedPartitions = new HashSet<>();
     private @Nullable ProducerEpoch epoch;
-    private long replicationNanos; private volatile boolean isPublishingReceipts;
+    private long replicationNanos;
+    private volatile boolean isPublishingReceipts;
     private volatile @Nullable CommitConfirmation confirmation;
 
     /** A leader epoch of the transaction log from before the next transaction's records, or -1. */
@@ -75,7 +77,11 @@ public final class TransactionalProducer implements AutoCloseable {
 
     /** {@code batchLimits} returns the {@code max.message.bytes} of a topic. */
     public TransactionalProducer(
-            Map<String, Object> settings, ProducerThrottle throttle, ToIntFunction<String> batchLimits, ReceiptSink receiptSink) { this.receiptSink = receiptSink;
+            Map<String, Object> settings,
+            ProducerThrottle throttle,
+            ToIntFunction<String> batchLimits,
+            ReceiptSink receiptSink) {
+        this.receiptSink = receiptSink;
         this.throttle = throttle;
         Map<String, Object> complete = new HashMap<>(settings);
         complete.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
@@ -151,8 +157,10 @@ public final class TransactionalProducer implements AutoCloseable {
         if (isThrottled()) {
             return "throttled by a Kafka quota (producer_byte_rate or request_percentage)";
         }
-        if (isPublishingReceipts) { return "waiting for the consumer group's coordinator to store a write receipt"; }
-String reason = coordinator.getWaitReason();
+        if (isPublishingReceipts) {
+            return "waiting for the consumer group's coordinator to store a write receipt";
+        }
+        String reason = coordinator.getWaitReason();
         CommitConfirmation markers = confirmation;
         if (reason == null && markers != null) {
             reason = markers.getWaitReason();
@@ -211,7 +219,8 @@ String reason = coordinator.getWaitReason();
         }
         long addedMs = BrokerConnections.getNowMs();
         sender.sendAll(writes.values());
-        Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current); publishReceipts(tasks, ranges, current);
+        Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
+        publishReceipts(tasks, ranges, current);
         long sentMs = BrokerConnections.getNowMs();
         epoch = endTransaction(current, ranges, batches);
         Timings timings = new Timings(
@@ -226,10 +235,16 @@ String reason = coordinator.getWaitReason();
         return new Offsets(Arrays.copyOf(changelogOffsets, changelogRecords.size()), ranges, timings);
     }
 
-    private void publishReceipts(List<TaskOutputs> tasks, Map<TopicPartition, WrittenRange> ranges, ProducerEpoch transaction) throws InterruptedException {
-        var receipts = WriteReceipt.createOffsets(tasks, new TransactionId(transaction.producerId(), transaction.epoch()),
+    private void publishReceipts(
+            List<TaskOutputs> tasks, Map<TopicPartition, WrittenRange> ranges, ProducerEpoch transaction)
+            throws InterruptedException {
+        var receipts = WriteReceipt.createOffsets(
+                tasks,
+                new TransactionId(transaction.producerId(), transaction.epoch()),
                 changelog -> Objects.requireNonNull(ranges.get(changelog)).lastOffset());
-        if (receipts.isEmpty()) { return; }
+        if (receipts.isEmpty()) {
+            return;
+        }
         isPublishingReceipts = true;
         try {
             receiptSink.publishReceipts(receipts).get();
