@@ -64,8 +64,7 @@ public final class LostCommitCheck {
             receiptCheck = Optional.ofNullable(offsets.get(changelog.partition()))
                     .flatMap(WriteReceipt::decodeOffset)
                     .filter(receipt -> receipt.origin().changelogId().equals(changelogId)
-                            && receipt.origin().generation() >= baseline.generation()
-                            && (last == null || receipt.offset() > last.offset()))
+                            && receipt.origin().generation() >= baseline.generation())
                     .map(receipt -> new ReceiptCheck(changelog, receipt))
                     .orElse(null);
         }

@@ -7,9 +7,11 @@ import dev.attest.log.OutputIndex;
 import dev.attest.runtime.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -33,6 +35,9 @@ final class OrphanResultSearch {
     private final Map<Long, BatchHeader> undecided = new LinkedHashMap<>();
 
     private final List<BatchHeader> committed = new ArrayList<>();
+    /** Those of {@link #committed} whose marker can be the previous transaction's, which a broker before Kafka 4.2 accepts. */
+    private final Set<BatchHeader> committedWithoutNewEpoch = new HashSet<>();
+
     private final Map<Long, Request<Boolean>> producerLookups = new HashMap<>();
     private int pageCount;
     private long orphanOffset = -1;
@@ -115,12 +120,18 @@ final class OrphanResultSearch {
             BatchHeader first = undecided.remove(batch.producerId());
             if (first != null && batch.kind() == BatchHeader.Kind.COMMIT) {
                 committed.add(first);
+                if (batch.producerEpoch() == first.producerEpoch()) {
+                    committedWithoutNewEpoch.add(first);
+                }
             }
         }
     }
 
     private boolean isInChangelog(BatchHeader batch) {
-        return changelogBatches.stream().anyMatch(batch::hasSameTransaction);
+        // The tear check does not suspect such a transaction, so only the last commit explains it.
+        long maxOffset = committedWithoutNewEpoch.contains(batch) ? changelogStart : Long.MAX_VALUE;
+        return changelogBatches.stream()
+                .anyMatch(other -> other.baseOffset() <= maxOffset && batch.hasSameTransaction(other));
     }
 
     private boolean hasLookupResult(BatchHeader batch, boolean isSession) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlState;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Cursor;
@@ -55,6 +56,17 @@ class LostTopicsTest extends LoadedFleetTestBase {
         startWorker(fleet.machines().get(2));
 
         assertAllHalted("use another application.id");
+    }
+
+    /** Kafka holds the same data after {@code attest reset}, which asks for the repetition. */
+    @Test
+    @KnownBug("results after the loss of the group")
+    void workerWithAnEmptyDiskRepeatsNoResultAfterTheGroupIsLostToo() {
+        environment.cluster().getGroupOffsets().clear();
+
+        startWorker(fleet.machines().get(2));
+
+        assertThat(countResults()).as("results after the loss of the group").isEqualTo(resultCount);
     }
 
     @Test

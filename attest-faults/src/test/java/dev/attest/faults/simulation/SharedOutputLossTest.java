@@ -52,6 +52,32 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
+    @Test
+    void repairOfAnEarlierCommitKeepsTheReceiptValid() {
+        startWorkers(1, 0, 2, 5_000);
+        producer.stop();
+        runFor(10_000);
+        Machine machine = fleet.machines().get(0);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        StateDisk earlierDisk = machine.getDisk().copy(1);
+        producer.appendToAll();
+        runFor(3_000);
+        long earlierEnd = changelog.getOffsets().end();
+        producer.appendToAll();
+        runFor(3_000);
+        int resultCount = countResults();
+
+        machine.replaceDisk(earlierDisk);
+        changelog.loseTail(earlierEnd);
+        changelog.loseLastMarker().run();
+        environment.cluster().getGroupOffsets().keySet().removeIf(partition -> isInput(partition.topic()));
+        runFor(20_000);
+
+        assertThat(countResults()).isEqualTo(resultCount);
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+    }
+
     private boolean isInput(String topic) {
         return environment.getTopics().inputs().contains(topic);
     }

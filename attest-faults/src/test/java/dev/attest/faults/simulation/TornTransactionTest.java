@@ -115,6 +115,43 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertOneResultPerInput();
     }
 
+    @Test
+    void delayedMarkerInAnExclusiveOutputHaltsTheTask() {
+        assertDelayedMarkerRepeatsNoResult();
+
+        assertThat(fleet.listCopies(0))
+                .singleElement()
+                .satisfies(copy -> assertThat(copy.verdict().reason()).contains("whose results are in"));
+        runAction(TornTransactionTest::resumeTask);
+        assertOneResultPerInput();
+    }
+
+    @Test
+    void delayedMarkerInTheChangelogIsRepaired() {
+        startWorkers(1, 0, taskCount, 10_000);
+
+        environment.cluster().getTransactionLog().deliverDelayedMarker(this::isChangelog);
+
+        assertOneResultPerInput();
+    }
+
+    @Test
+    @KnownBug("results after the delayed marker")
+    void delayedMarkerInASharedOutputRepeatsNoResult() {
+        taskCount = 2;
+        assertDelayedMarkerRepeatsNoResult();
+    }
+
+    private void assertDelayedMarkerRepeatsNoResult() {
+        startWorkers(1, 0, taskCount, 10_000);
+        environment.cluster().getTransactionLog().deliverDelayedMarker(partition -> !isChangelog(partition));
+        runFor(RECOVERY_DURATION_MS);
+
+        for (int task = 0; task < taskCount; task++) {
+            assertThat(listResults(task)).as("results after the delayed marker").doesNotHaveDuplicates();
+        }
+    }
+
     /** The task cannot tell this transaction from one that has aborted everywhere. */
     @Test
     @KnownBug("results before and after the deletion")

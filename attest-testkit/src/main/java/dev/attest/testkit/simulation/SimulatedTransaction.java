@@ -27,6 +27,7 @@ public final class SimulatedTransaction {
     private final Set<TopicPartition> committedPartitions = new HashSet<>();
     private final Map<TopicPartition, List<Long>> offsets = new HashMap<>();
     private boolean isOpen = true;
+    private boolean hasDelayedMarker;
     private int coordinatorEpoch;
 
     SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId, long producerId, int producerEpoch) {
@@ -43,7 +44,7 @@ public final class SimulatedTransaction {
                         offset,
                         offset,
                         producerId,
-                        producerEpoch + 1,
+                        hasDelayedMarker && isCommitted(partition) ? producerEpoch : producerEpoch + 1,
                         isCommitted(partition) ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT,
                         -1,
                         coordinatorEpoch)
@@ -88,6 +89,11 @@ public final class SimulatedTransaction {
     void abortPartition(TopicPartition partition) {
         committedPartitions.remove(partition);
         coordinatorEpoch = -1;
+    }
+
+    void abortAfterDelayedMarker(Predicate<TopicPartition> hasMarker) {
+        hasDelayedMarker = true;
+        decide(hasMarker.negate());
     }
 
     boolean isOpen() {

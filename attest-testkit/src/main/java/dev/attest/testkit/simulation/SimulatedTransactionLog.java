@@ -28,6 +28,7 @@ public final class SimulatedTransactionLog {
     /** The number of coordinators that have loaded each unreplicated abort. */
     private final Map<TransactionalId, Integer> loadCounts = new LinkedHashMap<>();
 
+    private @Nullable Predicate<TopicPartition> hasDelayedMarker;
     private boolean isFollowerPaused;
     private long electionCount;
 
@@ -62,6 +63,18 @@ public final class SimulatedTransactionLog {
     /** Applies {@code conflict} to the next transaction with several partitions that no earlier conflict takes. */
     public void tearTransaction(Conflict conflict) {
         conflicts.add(conflict);
+    }
+
+    /** Aborts the next transaction, except where {@code hasMarker} lets the previous one's marker commit it, as on Kafka 4.1. */
+    public void deliverDelayedMarker(Predicate<TopicPartition> hasMarker) {
+        hasDelayedMarker = hasMarker;
+    }
+
+    @Nullable
+    Predicate<TopicPartition> takeDelayedMarker() {
+        Predicate<TopicPartition> taken = hasDelayedMarker;
+        hasDelayedMarker = null;
+        return taken;
     }
 
     /** Drops the conflicts that no transaction has met. */

@@ -127,6 +127,12 @@ final class TransactionalId {
             return false;
         }
         if (decision == TransactionState.ONGOING) {
+            var hasDelayedMarker = cluster.getTransactionLog().takeDelayedMarker();
+            if (hasDelayedMarker != null) {
+                Objects.requireNonNull(current).abortAfterDelayedMarker(hasDelayedMarker);
+                applyAbort();
+                requireCurrent(epoch, number);
+            }
             SimulatedTransactionLog.Conflict conflict =
                     Objects.requireNonNull(current).hasSeveralPartitions()
                             ? cluster.getTransactionLog().takeConflict()
