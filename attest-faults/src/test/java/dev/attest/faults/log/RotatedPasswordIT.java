@@ -24,7 +24,7 @@ class RotatedPasswordIT {
     Path directory;
 
     @Test
-    @KnownBug("session with the rotated password")
+    
     void newSessionUsesTheCurrentPasswordOfTheConfigProvider() throws IOException {
         SecuredBroker broker = SecuredBroker.start(directory, BrokerOptions.createForTests());
         try (LocalCluster cluster = broker.cluster();

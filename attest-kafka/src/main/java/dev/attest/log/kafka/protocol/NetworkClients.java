@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import org.apache.kafka.common.network.ChannelState;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -46,7 +47,8 @@ final class NetworkClients {
     static Selector createSelector(AbstractConfig config, LogContext logContext) {
         ReceiveBuffers buffers = new ReceiveBuffers();
         TrafficCounter traffic = TrafficCounter.fromConfig(config);
-        return new Selector(
+        CredentialSource credentials = CredentialSource.fromConfig(config);
+return new Selector(
                 NetworkReceive.UNLIMITED,
                 config.getLong("connections.max.idle.ms"),
                 createDisabledMetrics(),
@@ -66,8 +68,12 @@ final class NetworkClients {
                     super.poll(1);
                 }
                 for (NetworkReceive response : completedReceives()) {
-                    traffic.addResponse(response.size());
-                }
+                    traffic.addResponse(response.size()); }
+for (ChannelState state : disconnected().values()) {
+ if (state.state() == ChannelState.State.AUTHENTICATION_FAILED) {
+  credentials.reportAuthenticationFailure();
+ }
+}
             }
 
             @Override

@@ -29,7 +29,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Builds each new connection from the current content of the keystore and the truststore. */
+/** Builds each new connection from the current content of the keystore and the truststore, and the current passwords. */
 final class RenewingChannelBuilder implements ChannelBuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(RenewingChannelBuilder.class);
     private static final long RETRY_DELAY_MS = 2_000;
@@ -42,7 +42,8 @@ final class RenewingChannelBuilder implements ChannelBuilder {
     private final Deque<ChannelBuilder> builders = new ArrayDeque<>();
 
     private List<ByteBuffer> loadedStores = List.of();
-    private long retryAtMs = Long.MIN_VALUE;
+    private Map<String, Object> loadedSettings = Map.of();
+private long retryAtMs = Long.MIN_VALUE;
 
     RenewingChannelBuilder(AbstractConfig config, LogContext logContext) {
         this.config = config;
@@ -59,13 +60,13 @@ final class RenewingChannelBuilder implements ChannelBuilder {
             String id, SelectionKey key, int maxReceiveBytes, MemoryPool pool, ChannelMetadataRegistry registry) {
         List<ByteBuffer> stores = readStores();
         // An application can delete a temporary keystore after the start.
-        boolean isRenewed = stores.size() >= loadedStores.size() && !stores.equals(loadedStores);
+        boolean isRenewed = stores.size() >= loadedStores.size() && !(stores.equals(loadedStores) && credentials.getReloadedSettings().equals(loadedSettings));
         if (isRenewed && BrokerConnections.getNowMs() >= retryAtMs) {
             try {
                 addBuilder(stores);
             } catch (RuntimeException e) {
                 retryAtMs = BrokerConnections.getNowMs() + RETRY_DELAY_MS;
-                LOGGER.warn("Cannot load the renewed keystore or truststore; using the previous one: {}", e.toString());
+                LOGGER.warn("Cannot load the renewed credentials; using the previous ones: {}", e.toString());
             }
         }
         return builders.getFirst().buildChannel(id, key, maxReceiveBytes, pool, registry);
@@ -77,7 +78,9 @@ final class RenewingChannelBuilder implements ChannelBuilder {
     }
 
     private void addBuilder(List<ByteBuffer> stores) {
-        builders.push(credentials.loadCredentials(config, this::createBuilder));
+        Map<String, Object> settings = credentials.getReloadedSettings();
+builders.push(credentials.loadCredentials(config, this::createBuilder));
+loadedSettings = settings;
         loadedStores = stores;
     }
 

@@ -27,7 +27,16 @@ class CredentialSourceTest {
         assertThat(supervisor.getFatalError()).hasMessageContaining("wrong password");
     }
 
-    private void failLoad() {
+    @Test
+void failuresThatAreFarApartDoNotStopTheWorker() {
+ failLoad();
+ nowMs += 100 * CredentialSource.FAILURE_TIMEOUT_MS;
+ failLoad();
+
+ assertThat(supervisor.getFatalError()).isNull();
+}
+
+private void failLoad() {
         assertThatThrownBy(() -> source.loadCredentials(config, current -> {
                     throw new KafkaException("wrong password");
                 }))
