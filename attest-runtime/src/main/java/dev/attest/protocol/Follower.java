@@ -196,7 +196,7 @@ public final class Follower implements AutoCloseable {
     private boolean pollAudit(MigrationReader current) {
         progressCount++;
         host.scheduleStep(MigrationReader.AUDIT_CHECK_INTERVAL_MS);
-        if (current.advance()) {
+        if (current.advance() || !copy.open().needsAudit()) {
             audit = null;
             nextAuditMs = host.getNowMs() + AUDIT_RETRY_DELAY_MS;
         }

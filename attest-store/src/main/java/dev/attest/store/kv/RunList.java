@@ -186,7 +186,7 @@ final class RunList {
         for (int index = 0; index < runCount; index++) {
             totalBytes += getLength(index);
         }
-        if (runCount > 1 && totalBytes > 3 * liveBytes + context.options().memtableBytes() / 16) {
+        if (runCount > 1 && (totalBytes > 3 * liveBytes + context.options().memtableBytes() / 16 || canGainLabel())) {
             merges.add(new MergeJob(0, runCount, liveBytes));
         }
         int scannedRunCount = countRunsWorthMergingForScans();
@@ -210,7 +210,12 @@ final class RunList {
         return merges;
     }
 
-    /** No filter helps a scan, so it reads every run. Counts the newest runs whose avoidable seeks have paid for their merge. */
+    /** Returns whether a merge of all runs would end the scan that each opening of a run without a label needs. */
+private boolean canGainLabel() {
+ return readers.get(0).getRun().getFile().hasLabel() && !readers.get(readers.size() - 1).getRun().getFile().hasLabel();
+}
+
+/** No filter helps a scan, so it reads every run. Counts the newest runs whose avoidable seeks have paid for their merge. */
     private int countRunsWorthMergingForScans() {
         int runCount = 0;
         long balanceBytes = 0;

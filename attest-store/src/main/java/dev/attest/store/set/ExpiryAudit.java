@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpiryAudit {
     /** A scan of this many entries takes less time than the wait for a background job. */
-    private static final int MAX_INLINE_SCAN_COUNT = 1 << 16;
+    static final int MAX_INLINE_SCAN_COUNT = 1 << 16;
 
     /** The live entries that the copy held at {@code state}. */
     private record Scan(SetState state, DigestSummary held) {}

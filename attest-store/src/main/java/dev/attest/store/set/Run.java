@@ -45,6 +45,9 @@ final class Run {
     /** Null for a run of format version 1, until it has been scanned. */
     private volatile @Nullable BucketDigests digests;
 
+/** False while only the manifest says what the file holds: it has no label, and has not been scanned. */
+private volatile boolean isVerified = true;
+
     Run(
             BlockFile file,
             RunLayout layout,
@@ -64,7 +67,9 @@ final class Run {
         BucketDigests digests =
                 version != FormatVersion.V1 && input.readVarIntAtMost(1) == 1 ? BucketDigests.readFrom(input) : null;
         file.verifyLabel(output -> layout.writeWithDigests(output, digests));
-        return new Run(file, layout, digests, null, memory);
+        Run run = new Run(file, layout, digests, null, memory);
+run.isVerified = file.hasLabel();
+return run;
     }
 
     void writeTo(ByteWriter output, FormatVersion version) {
@@ -84,12 +89,30 @@ final class Run {
         digests = scanned;
     }
 
-    /** Computes the digests from the entries. */
+    boolean isVerified() {
+ return isVerified;
+}
+
+/** Throws {@link CorruptionException} unless the entries are those that the manifest describes. */
+void verifyEntries(PairHasher hasher, Runnable cancellationCheck) {
+ BucketDigests stated = digests;
+ BucketLayout buckets = stated == null ? new BucketLayout(BucketLayout.MAX_WIDTH_BITS, 0) : stated.getLayout();
+ BucketDigests scanned = scanDigests(buckets, hasher, cancellationCheck);
+ if (stated != null) {
+  scanned.combineBuckets(buckets).verifyEquals(stated.combineBuckets(buckets), file.getReference().getFileName());
+ }
+ isVerified = true;
+}
+
+/** Computes the digests from the entries, and compares those with the layout. */
     BucketDigests scanDigests(BucketLayout buckets, PairHasher hasher, Runnable cancellationCheck) {
         BucketDigests scanned = new BucketDigests(buckets);
         for (RunCursor entry = new RunCursor(this, hasher); entry.advance(); ) {
             cancellationCheck.run();
-            scanned.addEntry(entry.hash, entry.timestamp);
+if (entry.timestamp > layout.maxTimestamp()) {
+ throw new CorruptionException(file.getReference().getFileName() + " has an entry above its maxTimestamp " + layout.maxTimestamp());
+}
+scanned.addEntry(entry.hash, entry.timestamp);
         }
         return scanned;
     }

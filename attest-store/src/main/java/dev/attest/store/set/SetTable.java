@@ -227,12 +227,15 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public boolean needsAudit() {
-        return expiryAudit != null && !expiryAudit.hasPassed() && !state.hasDigests();
+ return needsExpiryAudit() || runs.needsBackgroundVerification();
+}
+
+private boolean needsExpiryAudit() { return expiryAudit != null && !expiryAudit.hasPassed() && !state.hasDigests();
     }
 
     @Override
     public @Nullable Migration pollExpiryAudit() {
-        return expiryAudit != null && needsAudit()
+        return expiryAudit != null && needsExpiryAudit()
                 ? expiryAudit.pollComparison(state, runs.getRuns(), listLogs())
                 : null;
     }
@@ -250,7 +253,8 @@ final class SetTable implements WindowedSetTable {
     @Override
     public void openBuffer(StoreDefinition definition) {
         dropBuffer();
-        buffer = new SetBuffer(this, memtable, hasher, state, definition.windowSeconds());
+runs.verifyRuns(hasher);
+ buffer = new SetBuffer(this, memtable, hasher, state, definition.windowSeconds());
     }
 
     @Override
@@ -374,7 +378,10 @@ final class SetTable implements WindowedSetTable {
         if (expiryAudit != null && expiryAudit.isScanDue()) {
             return expiryAudit.prepareScan(state, runs.getRuns(), listLogs());
         }
-        if (flushedState.buckets() != null && !hasScannedRuns) {
+        if (runs.needsBackgroundVerification()) {
+ return runs.prepareVerification(hasher);
+}
+if (flushedState.buckets() != null && !hasScannedRuns) {
             Run run = findRunWithoutDigests();
             if (run != null) {
                 return new DigestScan(run, Objects.requireNonNull(firstBuckets), hasher);

@@ -1,5 +1,8 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.io.FileReference;
+import java.nio.file.Files;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +41,7 @@ class WrongRunsTest extends ManifestTestBase {
     private static final int RUN_COUNT = 3;
 
     private int memberCount = 1;
+private int firstKey;
 
     /** A manifest's entry of one store, divided into what precedes the runs and the description of each. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -223,8 +227,69 @@ class WrongRunsTest extends ManifestTestBase {
         }
     }
 
-    @Test
-    void keyValueRunsOfVersion1AreScannedBeforeTheFirstWrite() throws IOException {
+    @ParameterizedTest
+@CsvSource({"false, 1", "true, 1", "false, 30000", "true, 30000"})
+void foreignRunOfVersion1IsFoundBeforeTheFirstWrite(boolean isMigrated, int runEntryCount) throws IOException {
+ memberCount = runEntryCount;
+ Path ownPath = path;
+ path = ownPath.resolve("foreign");
+ firstKey = 100;
+ writeRun(FormatVersion.V1);
+ FileReference foreignFile = readManifest().tables().get(0).files().get(0);
+ log.clear();
+ path = ownPath;
+ firstKey = 0;
+ writeRuns(FormatVersion.V1);
+ if (isMigrated) {
+  memberCount = 0;
+  runMigration();
+ }
+ openForWriting();
+
+ Files.copy(path.resolve("foreign/0/" + foreignFile.getFileName()), path.resolve("0/" + foreignFile.getFileName()));
+ Manifest.TableEntry table = readManifest().tables().get(0);
+ List<FileReference> files = new ArrayList<>(table.files());
+ files.set(0, foreignFile);
+ replaceStore(0, new Manifest.TableEntry(table.definition(), files, table.section()));
+
+ assertThatThrownBy(this::openForWriting).isInstanceOf(CorruptionException.class).hasMessageContainingAll(foreignFile.getFileName(), "digest");
+}
+
+@Test
+void migrationReplacesKeyValueRunsThatHaveNoLabel() throws IOException {
+ writeRun(FormatVersion.V1);
+ List<FileReference> version1Files = readManifest().tables().get(1).files();
+
+ runMigration();
+
+ assertThat(readManifest().tables().get(1).files()).doesNotContainAnyElementsOf(version1Files);
+ assertEvidence(Evidence.Kind.INTACT);
+}
+
+private void openForWriting() {
+ try (StateDirectory directory = openDirectory()) {
+  TaskStore store = directory.openTask(IDENTITY);
+  assertThat(countAuditedCommits(store)).isZero();
+  var unused = store.openWriteBuffer(DEFINITIONS);
+ }
+}
+
+@Test
+void wipeAfterTheDeletionOfTheDirectoryCreatesItAgain() throws IOException {
+ try (StateDirectory directory = openDirectory()) {
+  TaskStore store = directory.openTask(IDENTITY);
+  commitEntry(store, store.openWriteBuffer(DEFINITIONS));
+  writeCheckpoint(store);
+  Files.move(path.resolve("0"), path.resolve("deleted"));
+
+  store.wipe();
+  log.forEach(store::apply);
+  writeCheckpoint(store);
+ }
+ assertEvidence(Evidence.Kind.INTACT);
+}
+
+@Test void keyValueRunsOfVersion1AreScannedBeforeTheFirstWrite() throws IOException {
         writeRuns(FormatVersion.V1);
         replaceStore(1, readStore(1).selectRuns(List.of(0, 2), List.of(0, 2)));
         try (StateDirectory directory = openDirectory()) {
@@ -349,7 +414,7 @@ class WrongRunsTest extends ManifestTestBase {
     }
 
     private void commitEntry(TaskStore store, WriteBuffer buffer) {
-        byte[] key = {(byte) log.size()};
+        byte[] key = {(byte) (firstKey + log.size())};
         IntStream.range(0, memberCount)
                 .forEach(index -> buffer.getWindowedSet("seen")
                         .add(key, new byte[] {(byte) index, (byte) (index >> 8)}, nowSeconds));
