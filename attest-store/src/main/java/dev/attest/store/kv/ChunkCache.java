@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * because merges replace a scanned run often. No digest is derived from its entries.
  *
  * <pre>
- * chunk: the start of the entries (4), the distance of each entry from that start (4), entries
+ * chunk: the start of the entries (4), the distance of each entry from that start (4), entries, checksum (4)
  * </pre>
  */
 final class ChunkCache extends EntryCursor {
@@ -66,11 +67,12 @@ final class ChunkCache extends EntryCursor {
             loadedSum +=
                     chunk[start + Bytes.getInt(chunk, Integer.BYTES * (1 + part * (start / Integer.BYTES - 1) / 8))];
         }
-        int position = chunk.length;
+        int end = getChecksumOffset(chunk);
+int position = end;
         for (int low = 1, high = start / Integer.BYTES; low < high; ) {
             int middle = (low + high) >>> 1;
             int entryStart = start + Bytes.getInt(chunk, Integer.BYTES * middle);
-            entries.setRange(entryStart, chunk.length);
+            entries.setRange(entryStart, end);
             if (readEntry(entries) && compareKey(key) < 0) {
                 low = middle + 1;
             } else {
@@ -78,7 +80,7 @@ final class ChunkCache extends EntryCursor {
                 position = entryStart;
             }
         }
-        entries.setRange(position, chunk.length);
+        entries.setRange(position, end);
         return true;
     }
 
@@ -128,12 +130,14 @@ final class ChunkCache extends EntryCursor {
             chunk = readChunk();
             if (chunksByPage[pageIndex] != null && !budget.isExhausted() && chunk.length <= 2 * readBuffer.length) {
                 chunksByPage[pageIndex][chunkIndex] = chunk;
-                addBytes(chunk.length);
-            }
-        }
-        entries = new ByteReader(chunk, Bytes.getInt(chunk, 0), chunk.length);
-        return chunk;
-    }
+                addBytes(chunk.length); } } else {
+Entries.verifyChunk(chunk, 0, getChecksumOffset(chunk), Bytes.getInt(chunk, getChecksumOffset(chunk)));
+}
+        entries = new ByteReader(chunk, Bytes.getInt(chunk, 0), getChecksumOffset(chunk)); return chunk; }
+
+private static int getChecksumOffset(byte[] chunk) {
+ return chunk.length - Integer.BYTES;
+}
 
     private byte[] readChunk() {
         ByteReader input = Objects.requireNonNull(index).readPart(run.getFile(), chunkIndex, readBuffer);
@@ -145,9 +149,10 @@ final class ChunkCache extends EntryCursor {
             table.writeInt(input.getPosition() - start);
             readEntry(input);
         }
-        byte[] chunk = Arrays.copyOf(table.getArray(), table.getLength() + length);
+        byte[] chunk = Arrays.copyOf(table.getArray(), table.getLength() + length + Integer.BYTES);
         Bytes.putInt(chunk, 0, table.getLength());
         System.arraycopy(input.getArray(), start, chunk, table.getLength(), length);
+Bytes.putInt(chunk, getChecksumOffset(chunk), SpanChecksums.computeChecksum(chunk, 0, getChecksumOffset(chunk)));
         return chunk;
     }
 

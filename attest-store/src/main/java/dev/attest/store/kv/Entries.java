@@ -1,5 +1,7 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
+import dev.attest.store.memory.SpanChecksums;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.io.ByteReader;
@@ -71,4 +73,12 @@ final class Entries {
     static long computeDigest(long keyHash, byte[] array, int valueStart, int valueLength) {
         return HASHER.hashLongLongToLong(keyHash, HASHER.hashBytesToLong(array, valueStart, valueLength));
     }
+
+
+/** Throws unless the entries from {@code start} up to {@code end} of {@code chunk} have {@code expectedChecksum}. */
+static void verifyChunk(byte[] chunk, int start, int end, int expectedChecksum) {
+ if (SpanChecksums.computeChecksum(chunk, start, end - start) != expectedChecksum) {
+  throw new CorruptionException("a chunk of a key-value run is damaged in memory");
+ }
+}
 }

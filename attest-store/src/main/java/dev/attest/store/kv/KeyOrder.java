@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -50,7 +51,7 @@ final class KeyOrder {
                 address = log.findNextVersion(address, end)) {
             long previous = log.getPrevious(address);
             if (previous >= start) {
-                replaced.set(getBitIndex(previous));
+                replaced.set(getBitIndex(previous), getBitIndex(previous) + 2);
             }
             if ((previous < start || (hasRemovedKeys && log.getValueLength(previous) < 0))
                     && !log.hasFlag(address, VersionLog.DEAD)) {
@@ -61,13 +62,17 @@ final class KeyOrder {
         return new LeafCursor(from, to, committedEnd, versionSelector);
     }
 
-    /** No version is shorter than 8 bytes. */
+    /** No version is shorter than 16 bytes, so each has two bits. They are equal unless one has flipped. */
     private int getBitIndex(long address) {
         return (int) ((address - start) >>> 3);
     }
 
     private boolean isLatest(long address) {
-        return !replaced.get(getBitIndex(address)) && !log.hasFlag(address, VersionLog.DEAD);
+        boolean isReplaced = replaced.get(getBitIndex(address));
+if (isReplaced != replaced.get(getBitIndex(address) + 1)) {
+ throw new CorruptionException("the key order of the entry at address " + address + " is damaged in memory");
+}
+return !isReplaced && !log.hasFlag(address, VersionLog.DEAD);
     }
 
     private int findLeaf(byte[] array, int keyStart, int keyEnd) {

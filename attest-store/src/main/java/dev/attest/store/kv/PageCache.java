@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.memory.Parity;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.memory.MemoryRegion;
@@ -63,7 +64,7 @@ final class PageCache {
             if (filters == null) {
                 filters = createParts();
             }
-            filterBytes += filters.addPart(pageIndex, page.filter().encodeWords());
+            filterBytes += filters.addPart(pageIndex, page.filter().getWords());
         }
     }
 
@@ -146,20 +147,27 @@ final class PageCache {
         }
 
         boolean hasPart(int pageIndex) {
-            return lengths[pageIndex] > 0;
-        }
+            return getLength(pageIndex) > 0; }
+
+long getPosition(int pageIndex) {
+ return Parity.requireLong(positions[pageIndex]);
+}
+
+int getLength(int pageIndex) {
+ return Parity.requireInt(lengths[pageIndex]);
+}
 
         int addPart(int pageIndex, byte[] bytes) {
-            positions[pageIndex] = region.getLength();
+            positions[pageIndex] = Parity.encodeLong(region.getLength());
             region.appendBytes(ByteBuffer.wrap(bytes), 0, bytes.length);
-            lengths[pageIndex] = bytes.length;
+            lengths[pageIndex] = Parity.encodeInt(bytes.length);
             checksums[pageIndex] = Hashing.xxh3_64().hashBytesToInt(bytes);
             return bytes.length;
         }
 
         /** Returns null if the part was released or is damaged. */
         byte @Nullable [] copyPart(int pageIndex) {
-            byte[] bytes = region.copyBytes(positions[pageIndex], lengths[pageIndex]);
+            byte[] bytes = region.copyBytes(getPosition(pageIndex), getLength(pageIndex));
             return region.isValid() && Hashing.xxh3_64().hashBytesToInt(bytes) == checksums[pageIndex] ? bytes : null;
         }
     }
@@ -182,7 +190,7 @@ final class PageCache {
         public boolean mayContain(long keyHash) {
             return filters == null
                     || WordFilter.mayContain(
-                            filters.region, filters.positions[pageIndex], filters.lengths[pageIndex], keyHash);
+                            filters.region, filters.getPosition(pageIndex), filters.getLength(pageIndex), keyHash);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.memory.Parity;
+import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
@@ -15,9 +17,13 @@ final class RangeIndex {
     /** For each part the offset of its key (4), its length (4) and its position (8); the end of the keys (4); the keys. */
     private final byte[] image;
 
+/** A search follows the offsets before these are verified, so each offset also has a {@link Parity}. */
+private final SpanChecksums checksums;
+
     /** Restores an index from its {@link #getImage}. */
     RangeIndex(byte[] image) {
         this.image = image;
+checksums = new SpanChecksums(image, 0, image.length);
     }
 
     /** Parses the remaining bytes of {@code input}. */
@@ -30,7 +36,7 @@ final class RangeIndex {
         int keysStart = Math.toIntExact(computeOverheadBytes(count));
         ByteWriter output = new ByteWriter(keysStart + input.getRemaining());
         for (int index = 0; index < count; index++) {
-            output.writeInt(keysStart + keys.getLength());
+            output.writeInt(Parity.encodeInt(keysStart + keys.getLength()));
             int keyLength = input.readVarInt();
             keys.writeBytes(input.getArray(), input.skip(keyLength), keyLength);
             long position = input.readVarLong();
@@ -38,9 +44,10 @@ final class RangeIndex {
             output.writeLong(position);
         }
         input.requireEnd();
-        output.writeInt(keysStart + keys.getLength());
+        output.writeInt(Parity.encodeInt(keysStart + keys.getLength()));
         output.writeBytes(keys.getArray(), 0, keys.getLength());
         image = output.toByteArray();
+checksums = new SpanChecksums(image, 0, image.length);
     }
 
     /** Returns the size of an image without its keys. */
@@ -57,7 +64,7 @@ final class RangeIndex {
     }
 
     private int getKeyOffset(int index) {
-        return Bytes.getInt(image, PART_BYTES * index);
+        return Parity.requireInt(Bytes.getInt(image, PART_BYTES * index));
     }
 
     /** Returns the last part whose first key is at most {@code key}, or 0. */
@@ -72,10 +79,16 @@ final class RangeIndex {
                 high = middle - 1;
             }
         }
-        return low;
-    }
+        // The keys of this part and the next prove the result, whatever the other keys were.
+verifyRange(getKeyOffset(low), getKeyOffset(Math.min(getCount(), low + 2)));
+return low; }
+
+private void verifyRange(int from, int to) {
+ checksums.verifyRange(image, 0, from, to, "the index of a key-value run");
+}
 
     int getLength(int index) {
+verifyRange(PART_BYTES * index, PART_BYTES * (index + 1));
         return Bytes.getInt(image, PART_BYTES * index + LENGTH_OFFSET);
     }
 

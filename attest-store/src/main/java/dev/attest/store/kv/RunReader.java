@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.Bytes;
@@ -28,6 +29,7 @@ final class RunReader extends EntryCursor {
     private ByteReader chunk = new ByteReader(Bytes.EMPTY);
     private int chunkStart;
     private int chunkEnd;
+private int chunkChecksum;
 
     /** Every entry of the chunk before {@code seekPosition} is below {@code seekKey}. */
     private byte @Nullable [] seekKey;
@@ -154,8 +156,9 @@ final class RunReader extends EntryCursor {
     private void seekInPage(byte[] key) {
         int index = Objects.requireNonNull(page).chunks().findPart(key);
         if (index != chunkIndex) {
-            readChunk(index);
-        }
+            readChunk(index); } else {
+Entries.verifyChunk(chunk.getArray(), chunkStart, chunkEnd, chunkChecksum);
+}
         int position = seekKey != null && Arrays.compareUnsigned(seekKey, key) <= 0 ? seekPosition : chunkStart;
         chunk.setRange(position, chunkEnd);
         position = Entries.skipBelow(chunk, key);
@@ -171,6 +174,7 @@ final class RunReader extends EntryCursor {
         chunkIndex = index;
         chunkStart = chunk.getPosition();
         chunkEnd = chunkStart + chunk.getRemaining();
+chunkChecksum = SpanChecksums.computeChecksum(chunk.getArray(), chunkStart, chunk.getRemaining());
         seekKey = null;
     }
 }

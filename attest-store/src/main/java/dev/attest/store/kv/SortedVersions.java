@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.memory.Parity;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
@@ -10,7 +11,7 @@ import java.util.Arrays;
 final class SortedVersions {
     private final VersionLog log;
 
-    /** Pairs of a digit and an address. */
+    /** Pairs of a digit and an address, whose highest bit makes the {@link Parity} of the pair even. */
     private long[] pairs;
 
     private int size;
@@ -26,13 +27,19 @@ final class SortedVersions {
     }
 
     long getAddress(int index) {
-        return pairs[2 * index + 1];
-    }
+        return Parity.requireLong(pairs[2 * index] ^ pairs[2 * index + 1]) ^ (pairs[2 * index] & Long.MAX_VALUE); }
+
+private long getDigit(int index) {
+ return Parity.requireEven(pairs[2 * index] ^ pairs[2 * index + 1]) ^ pairs[2 * index + 1];
+}
+
+private void setPair(int index, long digit, long address) {
+ pairs[2 * index] = digit;
+ pairs[2 * index + 1] = address | (long) Long.bitCount(digit ^ address) << (Long.SIZE - 1);
+}
 
     /** Replaces a version by another one of the same key. */
-    void setAddress(int index, long address) {
-        pairs[2 * index + 1] = address;
-    }
+    void setAddress(int index, long address) { setPair(index, getDigit(index), address); }
 
     /** Returns the number of keys below the one from {@code start} to {@code end} in {@code array}. */
     int countKeysBelow(byte[] array, int start, int end) {
@@ -54,9 +61,10 @@ final class SortedVersions {
         int high = size;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (pairs[2 * middle] == digit
+            long middleDigit = getDigit(middle);
+if (middleDigit == digit
                     ? log.compareKey(getAddress(middle), array, start, end) < 0
-                    : pairs[2 * middle] < digit) {
+                    : middleDigit < digit) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -67,7 +75,7 @@ final class SortedVersions {
 
     boolean hasKeyAt(int index, byte[] array, int start, int end) {
         return index < size
-                && pairs[2 * index] == readDigit(array, start + prefixLength, end)
+                && getDigit(index) == readDigit(array, start + prefixLength, end)
                 && log.hasKey(getAddress(index), array, start, end - start);
     }
 
@@ -76,7 +84,7 @@ final class SortedVersions {
             pairs = Arrays.copyOf(pairs, 4 * size + 2);
         }
         System.arraycopy(pairs, 2 * index, pairs, 2 * index + 2, 2 * (size++ - index));
-        pairs[2 * index + 1] = address;
+        setPair(index, 0, address);
         if (index == 0 || index == size - 1) {
             updatePrefix();
         }
@@ -124,8 +132,8 @@ final class SortedVersions {
 
     private void updateDigit(int index) {
         long address = getAddress(index);
-        pairs[2 * index] = readDigit(
-                log.getSegment(address), VersionLog.getKeyStart(address) + prefixLength, log.getValueStart(address));
+        setPair(index, readDigit(
+                log.getSegment(address), VersionLog.getKeyStart(address) + prefixLength, log.getValueStart(address)), address);
     }
 
     /** Returns up to 8 bytes, padded with zeros, as a number whose signed order is their unsigned order. */

@@ -1,17 +1,19 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.memory.Parity;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.table.SeededHash;
 
 /**
- * Maps each key to its latest version, by linear probing. A slot is 32 bits of the key's hash and the address relative to
+ * Maps each key to its latest version, by linear probing. A slot is 31 bits of the key's hash, a parity bit and the address relative to
  * {@code base}. Slots below the log's head are dead, so eviction does not touch the index. A key whose tag many others
  * have gets its tag from {@link SeededHash} instead.
  */
 final class VersionIndex {
     private static final int MIN_SLOT_COUNT = 16;
     private static final long ADDRESS_MASK = 0xFFFFFFFFL;
-    private static final long DEAD_ADDRESS = 1;
+    private static final long PARITY_BIT = 1L << Integer.SIZE;
+private static final long DEAD_ADDRESS = 1;
     private static final int MAX_EQUAL_TAG_COUNT = 8;
 
     private final VersionLog log;
@@ -43,9 +45,9 @@ final class VersionIndex {
     }
 
     private long findTaggedVersion(byte[] array, int start, int length, long keyHash, long tag) {
-        for (int index = computeFirstIndex(tag); slots[index] != 0; index = computeNextIndex(index)) {
-            long address = base + (slots[index] ^ tag);
-            if ((slots[index] & ~ADDRESS_MASK) == tag
+        for (int index = computeFirstIndex(tag); getSlot(index) != 0; index = computeNextIndex(index)) {
+            long address = base + (getSlot(index) ^ tag);
+            if ((getSlot(index) & ~ADDRESS_MASK) == tag
                     && address >= log.getHead()
                     && log.hasVerifiedKey(address, array, start, length, keyHash)) {
                 return address;
@@ -71,11 +73,11 @@ final class VersionIndex {
         for (int position = from; position < to; position++) {
             long tag = computeTag(keyHashes[position]);
             int index = computeFirstIndex(tag);
-            while (slots[index] != 0 && (slots[index] & ~ADDRESS_MASK) != tag) {
+            while (getSlot(index) != 0 && (getSlot(index) & ~ADDRESS_MASK) != tag) {
                 index = computeNextIndex(index);
             }
-            if (isLive(slots[index])) {
-                addresses[foundCount++] = base + (slots[index] & ADDRESS_MASK);
+            if (isLive(getSlot(index))) {
+                addresses[foundCount++] = base + (getSlot(index) & ADDRESS_MASK);
             } else {
                 missingPositions[position - from - foundCount] = position;
             }
@@ -111,22 +113,22 @@ final class VersionIndex {
         int index = computeFirstIndex(tag);
         if (current == VersionLog.NONE) {
             int equalCount = 0;
-            while (isLive(slots[index])) {
-                if ((slots[index] & ~ADDRESS_MASK) == tag && ++equalCount == maxEqualCount) {
+            while (isLive(getSlot(index))) {
+                if ((getSlot(index) & ~ADDRESS_MASK) == tag && ++equalCount == maxEqualCount) {
                     return false;
                 }
                 index = computeNextIndex(index);
             }
-            usedCount += slots[index] == 0 ? 1 : 0;
+            usedCount += getSlot(index) == 0 ? 1 : 0;
         } else {
-            while (slots[index] != (tag | (current - base))) {
-                if (slots[index] == 0) {
+            while (getSlot(index) != (tag | (current - base))) {
+                if (getSlot(index) == 0) {
                     return false;
                 }
                 index = computeNextIndex(index);
             }
         }
-        slots[index] = tag | Math.max(DEAD_ADDRESS, next - base);
+        setSlot(index, tag | Math.max(DEAD_ADDRESS, next - base));
         return true;
     }
 
@@ -136,27 +138,40 @@ final class VersionIndex {
         long newBase = log.getHead() - DEAD_ADDRESS - 1;
         usedCount = 0;
         for (long slot : previous) {
-            usedCount += isLive(slot) ? 1 : 0;
+            usedCount += isLive(decodeSlot(slot)) ? 1 : 0;
         }
         slots = new long[Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(usedCount))];
-        for (long slot : previous) {
-            if (isLive(slot)) {
+        for (long encoded : previous) {
+long slot = decodeSlot(encoded);
+ if (isLive(slot)) {
                 int index = computeFirstIndex(slot);
-                while (slots[index] != 0) {
+                while (getSlot(index) != 0) {
                     index = computeNextIndex(index);
                 }
-                slots[index] = slot - (newBase - base);
+                setSlot(index, slot - (newBase - base));
             }
         }
         base = newBase;
     }
 
-    private boolean isLive(long slot) {
+    private long getSlot(int index) {
+ return decodeSlot(slots[index]);
+}
+
+private void setSlot(int index, long slot) {
+ slots[index] = slot | (Long.bitCount(slot) & 1) * PARITY_BIT;
+}
+
+private static long decodeSlot(long encoded) {
+ return Parity.requireEven(encoded) & ~PARITY_BIT;
+}
+
+private boolean isLive(long slot) {
         return slot != 0 && base + (slot & ADDRESS_MASK) >= log.getHead();
     }
 
     private long computeTag(long keyHash) {
-        return (keyHash * multiplier) & ~ADDRESS_MASK;
+        return (keyHash * multiplier) & ~(PARITY_BIT | ADDRESS_MASK);
     }
 
     private int computeFirstIndex(long slot) {

@@ -49,7 +49,7 @@ public final class MemoryRegion {
         Objects.checkFromIndexSize(length, byteCount, allocation.capacityBytes);
         for (int end = offset + byteCount; offset < end && !isReleased; ) {
             int pageOffset = (int) length & (PAGE_BYTES - 1);
-            int page = pageOffset == 0 ? allocation.addPage() : pages[(int) (length >>> PAGE_BITS)];
+            int page = pageOffset == 0 ? allocation.addPage() : getPage((int) (length >>> PAGE_BITS));
             int count = Math.min(end - offset, PAGE_BYTES - pageOffset);
             PageAllocator.getSlab(page).put(PageAllocator.getSlabOffset(page) + pageOffset, source, offset, count);
             offset += count;
@@ -59,7 +59,7 @@ public final class MemoryRegion {
 
     /** Returns the bytes from position {@code 8 * index}. */
     public long getLong(int index) {
-        int page = pages[index >>> (PAGE_BITS - 3)];
+        int page = getPage(index >>> (PAGE_BITS - 3));
         return PageAllocator.getSlabWords(page).get(getSlabWordIndex(page, index));
     }
 
@@ -68,10 +68,10 @@ public final class MemoryRegion {
      * own, because the fewer instructions it has, the more cache misses the processor overlaps.
      */
     public void gatherLongs(int[] indexes, int count, long[] target) {
-        int firstPage = pages[0];
+        int firstPage = getPage(0);
         int differingBits = 0;
         for (int position = 0; position < count; position++) {
-            int page = pages[indexes[position] >>> (PAGE_BITS - 3)];
+            int page = getPage(indexes[position] >>> (PAGE_BITS - 3));
             differingBits |= page ^ firstPage;
             target[position] = (long) page << Integer.SIZE | getSlabWordIndex(page, indexes[position]);
         }
@@ -107,7 +107,7 @@ public final class MemoryRegion {
     public void readBytes(long position, byte[] target, int byteCount) {
         Objects.checkFromIndexSize(position, byteCount, allocation.capacityBytes);
         for (int offset = 0; offset < byteCount; ) {
-            int page = pages[(int) ((position + offset) >>> PAGE_BITS)];
+            int page = getPage((int) ((position + offset) >>> PAGE_BITS));
             int pageOffset = (int) (position + offset) & (PAGE_BYTES - 1);
             int count = Math.min(byteCount - offset, PAGE_BYTES - pageOffset);
             PageAllocator.getSlab(page).get(PageAllocator.getSlabOffset(page) + pageOffset, target, offset, count);
@@ -141,6 +141,10 @@ public final class MemoryRegion {
         onRelease.accept(this);
     }
 
+private int getPage(int pageIndex) {
+return Parity.requireInt(pages[pageIndex]);
+}
+
     /** The pages of one region. Running it frees them. */
     private static final class Allocation implements Runnable {
         private final long capacityBytes;
@@ -153,15 +157,20 @@ public final class MemoryRegion {
         }
 
         synchronized int addPage() {
-            pages[pageCount] = PageAllocator.allocatePage(getSizeBits(pageCount));
-            return pages[pageCount++];
+            int page = PageAllocator.allocatePage(getSizeBits(pageCount));
+pages[pageCount++] = Parity.encodeInt(page);
+return page;
         }
 
         @Override
         public synchronized void run() {
             while (pageCount > 0) {
                 pageCount--;
-                PageAllocator.freePage(pages[pageCount], getSizeBits(pageCount));
+                int page = Parity.decodeInt(pages[pageCount]);
+// A damaged entry can name the page of another region, so its own page stays allocated.
+if (page >= 0) {
+PageAllocator.freePage(page, getSizeBits(pageCount));
+}
             }
         }
 

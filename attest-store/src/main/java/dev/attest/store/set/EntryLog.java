@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.memory.Parity;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.Bytes;
 
@@ -10,6 +11,8 @@ import dev.attest.store.io.Bytes;
  * <pre>
  * entry: timestamp &lt;&lt; 16 | shape (8 bytes), key code (4), hash prefix (4), packed member
  * </pre>
+ *
+ * Both words of the header have a {@link Parity}, and the hash prefix is the checksum of the key and the member.
  */
 final class EntryLog {
     static final int HEADER_BYTES = 16;
@@ -47,8 +50,8 @@ final class EntryLog {
         if (length > array.length) {
             growArray(offset);
         }
-        Bytes.putLong(array, offset, timestamp << 16 | shape);
-        Bytes.putLong(array, offset + 8, (long) PairHasher.getPrefix(hash) << 32 | keyCode);
+        Bytes.putLong(array, offset, Parity.encodeLong(timestamp << 16 | shape));
+        Bytes.putLong(array, offset + 8, Parity.encodeLong((long) PairHasher.getPrefix(hash) << 32 | keyCode));
         Members.copy(shape, member, memberOffset, array, offset + HEADER_BYTES);
         entryCount++;
         digest += PairHasher.getDigestTerm(hash, timestamp);
@@ -121,20 +124,24 @@ final class EntryLog {
         return getKeyCode(array, offset);
     }
 
-    static long getTimestamp(byte[] entries, int offset) {
-        return Bytes.getLong(entries, offset) >>> 16;
+    private static long readHeaderWord(byte[] entries, int offset) {
+ return Parity.requireLong(Bytes.getLong(entries, offset));
+}
+
+static long getTimestamp(byte[] entries, int offset) {
+        return readHeaderWord(entries, offset) >>> 16;
     }
 
     static int getShape(byte[] entries, int offset) {
-        return (int) Bytes.getLong(entries, offset) & 0xFFFF;
+        return (int) readHeaderWord(entries, offset) & 0xFFFF;
     }
 
     static int getKeyCode(byte[] entries, int offset) {
-        return (int) Bytes.getLong(entries, offset + 8);
+        return (int) readHeaderWord(entries, offset + 8);
     }
 
     static int getPrefix(byte[] entries, int offset) {
-        return (int) (Bytes.getLong(entries, offset + 8) >>> 32);
+        return (int) (readHeaderWord(entries, offset + 8) >>> 32);
     }
 
     static int getEntryBytes(byte[] entries, int offset) {
@@ -181,8 +188,18 @@ final class EntryLog {
     }
 
     boolean isPair(int offset, PairBatch pairs, int index) {
-        byte[] key = pairs.getKey(index);
-        return pairs.isMember(index, getShape(offset), array, offset + HEADER_BYTES)
-                && keys.isKey(getKeyCode(offset), key, 0, key.length);
-    }
+ int prefix = getPrefix(array, offset);
+ if (prefix != PairHasher.getPrefix(pairs.getHashes()[index])) {
+  return false;
+ }
+ byte[] key = pairs.getKey(index);
+ if (pairs.isMember(index, getShape(offset), array, offset + HEADER_BYTES) && keys.isKey(getKeyCode(offset), key, 0, key.length)) {
+  return true;
+ }
+ // A damaged pair must not look like another one with the same prefix.
+ if (!keys.isIntact(getKeyCode(offset), hasher) || PairHasher.getPrefix(computeHash(offset)) != prefix) {
+  throw new CorruptionException("the entry at offset " + offset + " of a windowed set's memory does not match its hash");
+ }
+ return false;
+}
 }

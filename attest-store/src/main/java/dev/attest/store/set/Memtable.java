@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.memory.Parity;
 import dev.attest.store.table.SeededHash;
 
 /**
@@ -9,7 +10,8 @@ import dev.attest.store.table.SeededHash;
  * a rebuild never builds it.
  *
  * <p>The index has groups of 8 slots, probed linearly. A group's 8 tags, each a nonzero hash byte or 0 for a free slot,
- * are one word, so the lookup of an absent pair is usually one load and no mispredicted branch.
+ * are one word, so the lookup of an absent pair is usually one load and no mispredicted branch. Each tag and address has even
+ * {@link Parity}.
  */
 final class Memtable {
     /** The number of independent loads that precede their use, so that their cache misses overlap. */
@@ -192,7 +194,7 @@ final class Memtable {
         int prefix = getIndexedPrefix(pairs, index);
         for (int group = getHomeGroup(prefix), groupCount = 1; ; group = getNextGroup(group, groupCount++)) {
             for (long matches = matchTags(group, getTag(prefix)); matches != 0; matches &= matches - 1) {
-                int address = addresses[getFirstSlot(group, matches)];
+                int address = Parity.requireInt(addresses[getFirstSlot(group, matches)]);
                 // Higher addresses are those of layers that have moved to the successor.
                 if (address < getLength() && getLayer(address).isPair(getOffset(address), pairs, index)) {
                     return address;
@@ -270,7 +272,7 @@ final class Memtable {
             long freeSlots = matchTags(group, 0);
             if (freeSlots != 0) {
                 tags[group] |= tag << (Long.numberOfTrailingZeros(freeSlots) - 7);
-                addresses[getFirstSlot(group, freeSlots)] = address;
+                addresses[getFirstSlot(group, freeSlots)] = Parity.encodeInt(address);
                 return;
             }
         }
@@ -278,12 +280,12 @@ final class Memtable {
 
     /** Returns whether {@code slot} has the pair of the entry at {@code address}; it then keeps the newer entry. */
     private boolean mergeEntry(int slot, int address) {
-        int other = addresses[slot];
+        int other = Parity.requireInt(addresses[slot]);
         if (!getLayer(address).isSamePair(getOffset(address), getLayer(other), getOffset(other))) {
             return false;
         }
         if (getTimestamp(address) > getTimestamp(other)) {
-            addresses[slot] = address;
+            addresses[slot] = Parity.encodeInt(address);
             shadowingAddress = address;
         }
         return true;
@@ -330,7 +332,7 @@ final class Memtable {
 
     /** Returns the highest bit of each byte of the group's tags that equals {@code tag}. */
     private long matchTags(int group, long tag) {
-        long difference = tags[group] ^ (tag * ONES);
+        long difference = Parity.requireEven(tags[group]) ^ (tag * ONES);
         return ~(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
     }
 
@@ -339,7 +341,8 @@ final class Memtable {
     }
 
     private static long getTag(int prefix) {
-        return Math.max(1, prefix >>> 23);
+        int bits = Math.max(1, prefix >>> 24);
+return bits << 1 | (Integer.bitCount(bits) & 1);
     }
 
     /**

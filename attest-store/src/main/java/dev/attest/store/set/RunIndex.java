@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.memory.SpanChecksums;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
@@ -17,7 +18,7 @@ final class RunIndex {
     /** A dictionary stays on disk unless it has at most one byte for this many entries. */
     private static final int MIN_ENTRIES_PER_DICTIONARY_BYTE = 8;
 
-    private static final int CHECKSUM_SPAN_BYTES = 256;
+    
 
     private static final ThreadLocal<byte[]> BLOCKS =
             ThreadLocal.withInitial(() -> new byte[2 * BlockFile.BLOCK_BYTES]);
@@ -28,7 +29,7 @@ final class RunIndex {
     private final MemoryRegion index;
 
     private final @Nullable MemoryRegion dictionary;
-    private final int[] dictionaryChecksums;
+    private final SpanChecksums dictionaryChecksums;
 
     RunIndex(BlockFile file, RunLayout layout, MemoryAccount memory) {
         this.file = file;
@@ -36,7 +37,7 @@ final class RunIndex {
         int dictionaryBytes = getResidentDictionaryBytes(layout);
         ByteReader input = file.read(
                 layout.getIndexStart() - dictionaryBytes, Math.toIntExact(getMemoryBytes(layout)), BLOCKS.get());
-        dictionaryChecksums = computeChecksums(input.getArray(), input.getPosition(), dictionaryBytes);
+        dictionaryChecksums = new SpanChecksums(input.getArray(), input.getPosition(), dictionaryBytes);
         dictionary = dictionaryBytes > 0 ? copyToRegion(input, dictionaryBytes, memory) : null;
         byte[] array = input.getArray();
         for (int offset = input.getPosition();
@@ -127,30 +128,13 @@ final class RunIndex {
     }
 
     private ByteReader readDictionary(MemoryRegion region, int start, int end) {
-        int firstSpan = start / CHECKSUM_SPAN_BYTES;
-        int position = firstSpan * CHECKSUM_SPAN_BYTES;
-        byte[] bytes = region.copyBytes(
-                position, Math.min(layout.dictionaryBytes(), countSpans(end) * CHECKSUM_SPAN_BYTES) - position);
-        region.requireValid();
-        int[] actual = computeChecksums(bytes, 0, bytes.length);
-        if (!Arrays.equals(actual, 0, actual.length, dictionaryChecksums, firstSpan, countSpans(end))) {
-            throw describeDamage("dictionary");
-        }
-        return new ByteReader(bytes, start - position, end - position);
-    }
-
-    private static int[] computeChecksums(byte[] array, int start, int byteCount) {
-        int[] checksums = new int[countSpans(byteCount)];
-        for (int span = 0, offset = 0; offset < byteCount; span++, offset += CHECKSUM_SPAN_BYTES) {
-            checksums[span] = Hashing.xxh3_64()
-                    .hashBytesToInt(array, start + offset, Math.min(CHECKSUM_SPAN_BYTES, byteCount - offset));
-        }
-        return checksums;
-    }
-
-    private static int countSpans(int byteCount) {
-        return (byteCount + CHECKSUM_SPAN_BYTES - 1) / CHECKSUM_SPAN_BYTES;
-    }
+int position = start - start % SpanChecksums.SPAN_BYTES;
+int spansEnd = Math.min(layout.dictionaryBytes(), end + Math.floorMod(-end, SpanChecksums.SPAN_BYTES));
+byte[] bytes = region.copyBytes(position, spansEnd - position);
+region.requireValid();
+dictionaryChecksums.verifyRange(bytes, -position, start, end, "the dictionary of a run");
+return new ByteReader(bytes, start - position, end - position);
+}
 
     private CorruptionException describeDamage(String part) {
         return new CorruptionException(

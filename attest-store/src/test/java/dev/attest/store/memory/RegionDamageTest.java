@@ -83,7 +83,7 @@ class RegionDamageTest {
     }
 
     private static void flipBitsOfRegion(MemoryRegion region, Runnable check) throws Exception {
-        int page = ((int[]) readField(region, "pages"))[0];
+        int page = Parity.requireInt(((int[]) readField(region, "pages"))[0]);
         ByteBuffer slab = PageAllocator.getSlab(page);
         SplittableRandom random = new SplittableRandom(1);
         for (int flipCount = 0; flipCount < FLIPS_PER_REGION; flipCount++) {
