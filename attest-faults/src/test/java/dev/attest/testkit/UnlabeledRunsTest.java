@@ -2,37 +2,22 @@ package dev.attest.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.attest.api.Application;
-import dev.attest.api.ApplicationBuilder;
-import dev.attest.api.KeyValueSpec;
-import dev.attest.api.Partitioner;
-import dev.attest.api.Partitioning;
-import dev.attest.api.Processors;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowedSetSpec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.faults.KnownBug;
-import dev.attest.faults.simulation.HaltPrediction;
-import dev.attest.log.Topics;
-import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
-import dev.attest.testkit.simulation.SimulatedPartition;
-import java.util.List;
+import java.time.Duration;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.attest.api.WindowedSetSpec;
-import java.time.Duration;
 
 class UnlabeledRunsTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
@@ -47,12 +32,21 @@ class UnlabeledRunsTest {
     @Test
     void copyOfVersion1RunsAfterTheBackgroundScanOfItsRuns() {
         var seen = WindowedSetSpec.of("seen", Serdes.String(), Serdes.Integer(), Duration.ofDays(7));
-        ApplicationProgram program = new ApplicationProgram(Application.builder().addStore(seen).addOutput(OUTPUT).addInput(INPUT, task -> record -> {
-            long addedCount = IntStream.range(0, MEMBERS_PER_RECORD).filter(member -> task.getWindowedSet(seen).add(record.requireKey(), member)).count();
-            task.getOutput(OUTPUT).emit(record.getKey(), Long.toString(addedCount));
-        }).build(), TestDriver.APPLICATION_ID);
+        ApplicationProgram program = new ApplicationProgram(
+                Application.builder()
+                        .addStore(seen)
+                        .addOutput(OUTPUT)
+                        .addInput(INPUT, task -> record -> {
+                            long addedCount = IntStream.range(0, MEMBERS_PER_RECORD)
+                                    .filter(member -> task.getWindowedSet(seen).add(record.requireKey(), member))
+                                    .count();
+                            task.getOutput(OUTPUT).emit(record.getKey(), Long.toString(addedCount));
+                        })
+                        .build(),
+                TestDriver.APPLICATION_ID);
         cluster.createTopics(program.getTopics(), 1, 1 << 20);
-        var hold = new ControlWriter(cluster.connect(), program.getTopics().getControl()).append(new ControlRecord.LevelHold());
+        var hold = new ControlWriter(cluster.connect(), program.getTopics().getControl())
+                .append(new ControlRecord.LevelHold());
         assertThat(scheduler.runUntil(hold::isDone, 10_000)).isTrue();
         IntStream.range(0, RECORD_COUNT).forEach(this::appendRecord);
         DriverWorker first = new DriverWorker(program, scheduler, scheduler, cluster, disk);
@@ -71,6 +65,7 @@ class UnlabeledRunsTest {
     }
 
     private void appendRecord(int key) {
-        cluster.append(new ProducerRecord<>(INPUT.name(), 0, scheduler.getEpochMs(), Integer.toString(key).getBytes(UTF_8), new byte[0]));
+        cluster.append(new ProducerRecord<>(
+                INPUT.name(), 0, scheduler.getEpochMs(), Integer.toString(key).getBytes(UTF_8), new byte[0]));
     }
 }

@@ -1,44 +1,39 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
-import dev.attest.execution.ReplayExpectation;
 import dev.attest.runtime.AbandonedCallError;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
 import dev.attest.store.TaskStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Queues reads of committed state for the thread that owns the store. */
 public final class CommittedReads {
-    private record Read<T>(BiFunction<StateReader, @Nullable CommitPoint, T> function, CompletableFuture<T> result) {
-        void run(TaskStore store, Agreement agreement) {
-            CommitPoint last = store.getLastCommit();
-            if (last != null && ReplayExpectation.isPending(last.header().progress())) {
-                result.completeExceptionally(new IllegalStateException(
-                        "the task replays lost commits; it answers reads once its state matches its results"));
-                return;
-            }
-            GuardedReader reader = null;
-            try {
-                reader = new GuardedReader(AgreedStores.readCommitted(store, agreement));
-                T value = function.apply(reader, last);
-                reader.rethrowStoreFailure();
-                result.complete(value);
-            } catch (Throwable e) {
-                result.completeExceptionally(e);
-                if (reader == null || e instanceof AbandonedCallError) {
-                    throw e;
-                }
-                reader.rethrowStoreFailure();
-            }
-        }
-    }
+    /** Bounds the threads, and the delay of processing, that a function which always hangs can cost. */
+    private static final int MAX_ABANDONED_THREAD_COUNT = 4;
+
+    private record Read<T>(BiFunction<StateReader, @Nullable CommitPoint, T> function, CompletableFuture<T> result) {}
+
+    private record Call(GuardedReader reader, CompletableFuture<?> result) {}
 
     private final Queue<Read<?>> queue = new ConcurrentLinkedQueue<>();
+    private final List<Thread> abandonedThreads = new ArrayList<>();
+    private volatile @Nullable Call currentCall;
+
+    /** Returns the read that {@code thread} runs, if any. Thread-safe. */
+    @Nullable
+    DiscardableCall findCall(Thread thread) {
+        Call call = currentCall;
+        return call != null && call.reader().getOwner().equals(thread) ? call.reader() : null;
+    }
 
     /** Thread-safe. */
     <T> CompletableFuture<T> add(BiFunction<StateReader, @Nullable CommitPoint, T> function) {
@@ -48,17 +43,72 @@ public final class CommittedReads {
     }
 
     void answerAll(TaskStore store, Agreement agreement) {
+        failAbandonedCall();
+        abandonedThreads.removeIf(thread -> !thread.isAlive());
         for (int count = queue.size(); count > 0; count--) {
             Read<?> read = queue.poll();
             if (read != null) {
-                read.run(store, agreement);
+                answerRead(read, store, agreement);
             }
         }
     }
 
+    private <T> void answerRead(Read<T> read, TaskStore store, Agreement agreement) {
+        if (abandonedThreads.size() >= MAX_ABANDONED_THREAD_COUNT) {
+            read.result()
+                    .completeExceptionally(new IllegalStateException("the task answers no read while the functions of "
+                            + abandonedThreads.size() + " earlier reads hang"));
+            return;
+        }
+        GuardedReader reader = null;
+        try {
+            reader = new GuardedReader(AgreedStores.readCommitted(store, agreement));
+            T value = callFunction(read, reader, store.getLastCommit());
+            reader.rethrowStoreFailure();
+            read.result().complete(value);
+        } catch (AbandonedCallError e) {
+            throw e;
+        } catch (Throwable e) {
+            read.result().completeExceptionally(e);
+            if (reader == null) {
+                throw e;
+            }
+            reader.rethrowStoreFailure();
+        }
+    }
+
+    private <T> T callFunction(Read<T> read, GuardedReader reader, @Nullable CommitPoint commit) {
+        currentCall = new Call(reader, read.result());
+        try {
+            return read.function().apply(reader, commit);
+        } finally {
+            reader.endCall();
+            currentCall = null;
+        }
+    }
+
+    /** Only a thread that has replaced a hanging one finds a current call. The reads that have waited behind it fail too. */
+    private void failAbandonedCall() {
+        Call call = currentCall;
+        if (call != null) {
+            currentCall = null;
+            abandonedThreads.add(call.reader().getOwner());
+            Supplier<Exception> failure = () ->
+                    new TimeoutException("the function of a read has not returned for half of progress.timeout.ms");
+            // Those reads can hang as well, and processing must continue first.
+            failQueuedReads(failure);
+            call.result().completeExceptionally(failure.get());
+        }
+    }
+
     void refuseAll(int partition, PhaseName phase) {
+        failAbandonedCall();
+        failQueuedReads(() -> createRefusal(partition, phase));
+    }
+
+    private void failQueuedReads(Supplier<Exception> failure) {
         for (Read<?> read = queue.poll(); read != null; read = queue.poll()) {
-            read.result().completeExceptionally(createRefusal(partition, phase));
+            read.result().completeExceptionally(failure.get());
         }
     }
 

@@ -21,7 +21,7 @@ import org.apache.kafka.common.TopicPartition;
  * Processes recorded input once on a standby's store, and discards the effects. It writes to a write buffer that no
  * session knows, and that the store drops like that of an ended session. The store must apply no commit meanwhile.
  */
-final class DryRun {
+final class DryRun implements DiscardableCall {
     private static final UUID NO_SESSION = new UUID(0, 0);
 
     /** Separate from the restore budget, which the other copies of a new worker can use up for seconds. */
@@ -31,6 +31,7 @@ final class DryRun {
     private final WorkerContext context;
     private final WriteBuffer buffer;
     private final Execution execution;
+    private volatile boolean isAbandoned;
 
     /** {@code store} is complete and has a commit. */
     DryRun(
@@ -68,6 +69,19 @@ final class DryRun {
             }
         }
         return getProcessedCount() > 0;
+    }
+
+    @Override
+    public boolean tryAbandon(Thread thread) {
+        if (execution.abandonCall(thread) == null) {
+            return false;
+        }
+        isAbandoned = true;
+        return true;
+    }
+
+    boolean isAbandoned() {
+        return isAbandoned;
     }
 
     /** Returns whether the input is known to have no record. */

@@ -1,22 +1,69 @@
 package dev.attest.task;
 
 import dev.attest.program.InterruptedStoreException;
+import dev.attest.runtime.AbandonedCallError;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.ScanPage;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreException;
 import dev.attest.store.WindowedSetReader;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Records the failures inside a store, which the user's function can catch or wrap. */
-final class GuardedReader implements StateReader {
+/**
+ * Records the failures inside a store, which the user's function can catch or wrap. It is that
+ * function's only path to the store, so it also revokes a function that hangs.
+ */
+final class GuardedReader implements StateReader, DiscardableCall {
     private final StateReader delegate;
+    private final Thread owner = Thread.currentThread();
+
+    /** Held during each call of the store. */
+    private final Lock lock = new ReentrantLock();
+
+    private boolean hasEnded;
+    private volatile boolean isAbandoned;
     private @Nullable Throwable failure;
 
     GuardedReader(StateReader delegate) {
         this.delegate = delegate;
+    }
+
+    @Override
+    public boolean tryAbandon(Thread thread) {
+        if (!thread.equals(owner) || !lock.tryLock()) {
+            return false;
+        }
+        try {
+            isAbandoned = !hasEnded;
+            return isAbandoned;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    Thread getOwner() {
+        return owner;
+    }
+
+    /** Follows the user's function, and throws {@link AbandonedCallError} if another thread has taken over. */
+    void endCall() {
+        runUnlessAbandoned(() -> hasEnded = true);
+    }
+
+    private <T> T runUnlessAbandoned(Supplier<T> action) {
+        lock.lock();
+        try {
+            if (isAbandoned) {
+                throw new AbandonedCallError();
+            }
+            return action.get();
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Throws {@link StoreException} or {@link InterruptedStoreException} if the store must be closed. */
@@ -51,12 +98,14 @@ final class GuardedReader implements StateReader {
     }
 
     private <T> T callStore(Supplier<T> call) {
-        rethrowStoreFailure();
-        try {
-            return call.get();
-        } catch (StoreException | VirtualMachineError e) {
-            failure = e;
-            throw e;
-        }
+        return runUnlessAbandoned(() -> {
+            rethrowStoreFailure();
+            try {
+                return call.get();
+            } catch (StoreException | VirtualMachineError e) {
+                failure = e;
+                throw e;
+            }
+        });
     }
 }

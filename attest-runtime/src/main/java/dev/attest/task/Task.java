@@ -97,6 +97,11 @@ public final class Task {
         return reads.add(function);
     }
 
+    /** Returns the read of committed state that {@code thread} runs, if any. Thread-safe. */
+    public @Nullable DiscardableCall findRead(Thread thread) {
+        return reads.findCall(thread);
+    }
+
     /** Returns the committed input positions of a running task, or none. */
     public Map<TopicPartition, PublishedOffset> createGroupOffsets() {
         CommitPoint last = phase instanceof Running ? copy.getLastCommit() : null;

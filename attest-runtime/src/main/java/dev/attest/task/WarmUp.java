@@ -55,7 +55,7 @@ public final class WarmUp {
     private final BitSet receivingPartitions = new BitSet();
     private @Nullable Consumer<PackedRecords> encoder;
     private @Nullable Selection selection;
-    private @Nullable DryRun run;
+    private volatile @Nullable DryRun run;
     private int remainingRunCount;
     private int idleCopyCount;
     private long deadlineMs = Long.MAX_VALUE;
@@ -67,6 +67,11 @@ public final class WarmUp {
         this.context = context;
         program = context.program().createWarmUp();
         remainingRunCount = context.program().allowsDryRuns() ? MAX_RUN_COUNT : MAX_GENERATED_RUN_COUNT;
+    }
+
+    /** Returns the unfinished dry run, if any. Thread-safe. */
+    public @Nullable DiscardableCall findDryRun() {
+        return run;
     }
 
     /** Ends the warm-up for good. */
@@ -121,7 +126,7 @@ public final class WarmUp {
         restoringPartitions.set(task.getPartition(), isRestoring);
         receivingPartitions.set(task.getPartition(), isRestoring && report.transfer() != null);
         TaskControl control = context.ownership().control().getTask(task.getPartition());
-        if (control.isOwner(context.ownership().worker()) || host.isClosing()) {
+        if (control.isOwner(context.ownership().worker()) || host.isClosing() || (run != null && run.isAbandoned())) {
             cancel();
         }
         if (selection == null || selection.partition() != task.getPartition()) {

@@ -9,8 +9,10 @@ import dev.attest.log.LogDescription;
 import dev.attest.program.Execution;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
+import dev.attest.runtime.Loop;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
+import dev.attest.task.DiscardableCall;
 import dev.attest.task.WorkerContext;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
 final class AbandonedCalls {
     private static final Logger LOGGER = LoggerFactory.getLogger(AbandonedCalls.class);
 
-    record CallId(Execution execution, long index) {}
+    /** {@code source} is an {@link Execution} or a {@link DiscardableCall}. */
+    record CallId(Object source, long index) {}
 
     private record Call(RecordDecision hold, Thread thread, long controlPosition) {}
 
@@ -47,26 +51,49 @@ final class AbandonedCalls {
         reconciler = new Reconciler(context.ownership().writer(), control, scheduling);
     }
 
-    /** The tasks move after one progress timeout, so another worker passes a record that hangs only here. */
-    long getTimeoutMs() {
-        return 2 * context.settings().progressTimeoutMs();
+    /**
+     * The tasks move after one progress timeout, so another worker passes a record that hangs only here. A discardable
+     * call ends before that.
+     */
+    long getTimeoutMs(CallId call) {
+        long progressTimeoutMs = context.settings().progressTimeoutMs();
+        return call.source() instanceof DiscardableCall ? progressTimeoutMs / 2 : 2 * progressTimeoutMs;
     }
 
     /** Asks {@code thread} to end its slice, and returns the call of user code that it is in, or null. */
     @Nullable
-    CallId requestYield(Thread thread) {
+    CallId requestYield(Loop loop, Thread thread) {
         for (TaskSlot slot : dispatcher.getSlots()) {
+            DiscardableCall read = slot.getTask().findRead(thread);
+            if (read != null) {
+                return new CallId(read, 0);
+            }
             Execution execution = slot.getTask().getReporter().getActivity().execution();
             long callIndex = execution == null ? -1 : execution.requestYield(thread);
             if (execution != null && callIndex >= 0) {
                 return new CallId(execution, callIndex);
             }
         }
-        return null;
+        DiscardableCall dryRun =
+                loop instanceof TaskLoop taskLoop ? taskLoop.getWarmUp().findDryRun() : null;
+        return dryRun == null ? null : new CallId(dryRun, 0);
     }
 
     /** Returns whether another thread must take over the loop of {@code thread}. */
-    boolean abandonCall(Thread thread) {
+    boolean abandonCall(CallId call, Thread thread) {
+        if (!(call.source() instanceof DiscardableCall discardable)) {
+            return abandonRecord(thread);
+        }
+        if (!discardable.tryAbandon(thread)) {
+            return false;
+        }
+        TimeoutException timeout = new TimeoutException("it has not returned for " + getTimeoutMs(call) + " ms");
+        timeout.setStackTrace(thread.getStackTrace());
+        LOGGER.error("Abandoned a read of committed state or a dry run, and replaced its thread", timeout);
+        return true;
+    }
+
+    private boolean abandonRecord(Thread thread) {
         for (TaskSlot slot : dispatcher.getSlots()) {
             Execution execution = slot.getTask().getReporter().getActivity().execution();
             ProcessingException timeout = execution == null ? null : execution.abandonCall(thread);

@@ -63,12 +63,14 @@ final class LoopThread {
                 : 0;
         observedLoopTimeMs = loopTimeMs;
         observedAtMs = nowMs;
-        AbandonedCalls.CallId call = hangDurationMs >= YIELD_TIMEOUT_MS ? calls.requestYield(thread) : null;
+        AbandonedCalls.CallId call = hangDurationMs >= YIELD_TIMEOUT_MS ? calls.requestYield(loop, thread) : null;
         if (call == null || !call.equals(observedCall)) {
             observedCall = call;
             callStartMs = hangDurationMs;
         }
-        if (hangDurationMs - callStartMs >= calls.getTimeoutMs() && calls.abandonCall(thread)) {
+        if (call != null
+                && hangDurationMs - callStartMs >= calls.getTimeoutMs(call)
+                && calls.abandonCall(call, thread)) {
             hangDurationMs = 0;
             thread.setName(name + "-abandoned");
             thread = new Thread(this::runLoop, name);

@@ -86,6 +86,10 @@ final class TaskLoop extends Loop {
         wake();
     }
 
+    WarmUp getWarmUp() {
+        return warmUp;
+    }
+
     /** Returns since when the loop has been in one step or unable to commit, or {@link Long#MAX_VALUE}. Thread-safe. */
     long getStalledSinceMs() {
         return stalledSinceMs;

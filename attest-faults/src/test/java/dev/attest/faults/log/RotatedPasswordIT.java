@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.config.AttestConfig;
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
@@ -24,7 +23,6 @@ class RotatedPasswordIT {
     Path directory;
 
     @Test
-    
     void newSessionUsesTheCurrentPasswordOfTheConfigProvider() throws IOException {
         SecuredBroker broker = SecuredBroker.start(directory, BrokerOptions.createForTests());
         try (LocalCluster cluster = broker.cluster();

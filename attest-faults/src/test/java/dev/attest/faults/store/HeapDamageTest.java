@@ -1,34 +1,34 @@
 package dev.attest.faults.store;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.function.ThrowingConsumer;
-import dev.attest.store.StateReader;
-import dev.attest.store.StoreOptions;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import java.lang.reflect.Field;
-import java.lang.reflect.Array;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.faults.KnownBug;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.StateReader;
+import dev.attest.store.StoreOptions;
 import dev.attest.store.WriteBuffer;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,7 +39,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 class HeapDamageTest {
     private static final String TOTALS = ModelState.DEFINITIONS.get(0).name();
     private static final int KEY_COUNT = 200;
-private static final int FLIP_COUNT = 2_000;
+    private static final int FLIP_COUNT = 2_000;
 
     private final ModelLog log = new ModelLog();
 
@@ -75,103 +75,118 @@ private static final int FLIP_COUNT = 2_000;
     }
 
     /** Each array of the store gets several flips, one at a time. A read must then give its former answer or fail. */
-@Test
-void flippedBitInAnArrayChangesNoAnswer() {
- try (StoreProcess owner = new StoreProcess(new SimulatedDisk(1).mount(), StoreOptions.forMemoryBudget(64 << 20), 1)) {
-  WriteBuffer buffer = owner.store.openWriteBuffer(ModelState.DEFINITIONS);
-  writeEntries(owner, buffer, 0, KEY_COUNT / 2, 2_000);
-  owner.drainBackgroundWork();
-  writeEntries(owner, buffer, KEY_COUNT / 2, KEY_COUNT, 1);
-  writeEntries(owner, buffer, KEY_COUNT * 3 / 4, KEY_COUNT, 2);
-  List<Object> expected = readEntries(owner);
-  SplittableRandom random = new SplittableRandom(1);
-  int failureCount = 0;
+    @Test
+    void flippedBitInAnArrayChangesNoAnswer() {
+        try (StoreProcess owner =
+                new StoreProcess(new SimulatedDisk(1).mount(), StoreOptions.forMemoryBudget(64 << 20), 1)) {
+            WriteBuffer buffer = owner.store.openWriteBuffer(ModelState.DEFINITIONS);
+            writeEntries(owner, buffer, 0, KEY_COUNT / 2, 2_000);
+            owner.drainBackgroundWork();
+            writeEntries(owner, buffer, KEY_COUNT / 2, KEY_COUNT, 1);
+            writeEntries(owner, buffer, KEY_COUNT * 3 / 4, KEY_COUNT, 2);
+            List<Object> expected = readEntries(owner);
+            SplittableRandom random = new SplittableRandom(1);
+            int failureCount = 0;
 
-  for (int flipIndex = 0; flipIndex < FLIP_COUNT; flipIndex++) {
-   List<Object> arrays = listReachableObjects(owner.store).stream()
-     .filter(object -> object instanceof byte[] || object instanceof int[] || object instanceof long[])
-     .filter(array -> Array.getLength(array) > 0)
-     .toList();
-   Runnable repair = flipRandomBit(arrays.get(flipIndex % arrays.size()), random);
-   try {
-    assertThat(readEntries(owner).equals(expected)).as("same answers after flip %d", flipIndex).isTrue();
-   } catch (CorruptionException e) {
-    failureCount++;
-   }
-   repair.run();
-  }
-  assertThat(failureCount).isPositive();
- }
-}
+            for (int flipIndex = 0; flipIndex < FLIP_COUNT; flipIndex++) {
+                List<Object> arrays = listReachableObjects(owner.store).stream()
+                        .filter(object ->
+                                object instanceof byte[] || object instanceof int[] || object instanceof long[])
+                        .filter(array -> Array.getLength(array) > 0)
+                        .toList();
+                Runnable repair = flipRandomBit(arrays.get(flipIndex % arrays.size()), random);
+                try {
+                    assertThat(readEntries(owner).equals(expected))
+                            .as("same answers after flip %d", flipIndex)
+                            .isTrue();
+                } catch (CorruptionException e) {
+                    failureCount++;
+                }
+                repair.run();
+            }
+            assertThat(failureCount).isPositive();
+        }
+    }
 
-private void writeEntries(StoreProcess owner, WriteBuffer buffer, int from, int to, int valueLength) {
- for (int index = from; index < to; index++) {
-  buffer.getKeyValueStore(TOTALS).put(encodeKey(index), new byte[valueLength]);
-  buffer.getWindowedSet(ModelState.SET_NAME).add(encodeKey(index % 10), encodeKey(index), 0);
- }
- commit(owner, buffer);
-}
+    private void writeEntries(StoreProcess owner, WriteBuffer buffer, int from, int to, int valueLength) {
+        for (int index = from; index < to; index++) {
+            buffer.getKeyValueStore(TOTALS).put(encodeKey(index), new byte[valueLength]);
+            buffer.getWindowedSet(ModelState.SET_NAME).add(encodeKey(index % 10), encodeKey(index), 0);
+        }
+        commit(owner, buffer);
+    }
 
-/** Ends at its first key, so that the next call uses the chunk that a reader has kept. */
-private static List<Object> readEntries(StoreProcess owner) {
- StateReader state = owner.store.readCommitted();
- List<Object> answers = new ArrayList<>();
- for (int count = 0; count <= KEY_COUNT; count++) {
-  int index = count % KEY_COUNT;
-  byte[] key = encodeKey(index);
-  answers.add(Arrays.hashCode(state.getKeyValueStore(TOTALS).get(key)));
-  state.getKeyValueStore(TOTALS).scanPage(key, encodeKey(index + 1), 2, 1 << 20).entries()
-    .forEach(entry -> answers.add(Arrays.deepHashCode(new byte[][] {entry.getKey(), entry.getValue()})));
-  for (long timeSeconds : new long[] {0, ModelState.WINDOW_SECONDS + 1}) {
-   answers.add(state.getWindowedSet(ModelState.SET_NAME).contains(encodeKey(index % 10), key, timeSeconds));
-  }
- }
- return answers;
-}
+    /** Ends at its first key, so that the next call uses the chunk that a reader has kept. */
+    private static List<Object> readEntries(StoreProcess owner) {
+        StateReader state = owner.store.readCommitted();
+        List<Object> answers = new ArrayList<>();
+        for (int count = 0; count <= KEY_COUNT; count++) {
+            int index = count % KEY_COUNT;
+            byte[] key = encodeKey(index);
+            answers.add(Arrays.hashCode(state.getKeyValueStore(TOTALS).get(key)));
+            state.getKeyValueStore(TOTALS)
+                    .scanPage(key, encodeKey(index + 1), 2, 1 << 20)
+                    .entries()
+                    .forEach(
+                            entry -> answers.add(Arrays.deepHashCode(new byte[][] {entry.getKey(), entry.getValue()})));
+            for (long timeSeconds : new long[] {0, ModelState.WINDOW_SECONDS + 1}) {
+                answers.add(
+                        state.getWindowedSet(ModelState.SET_NAME).contains(encodeKey(index % 10), key, timeSeconds));
+            }
+        }
+        return answers;
+    }
 
-private static byte[] encodeKey(int index) {
- return ModelState.encode("key-" + (1_000 + index));
-}
+    private static byte[] encodeKey(int index) {
+        return ModelState.encode("key-" + (1_000 + index));
+    }
 
-/** Prefers a nonzero element. The result restores it, unless it was overwritten. */
- private static Runnable flipRandomBit(Object array, SplittableRandom random) {
- int index = random.ints(100, 0, Array.getLength(array)).filter(candidate -> Array.getLong(array, candidate) != 0).findFirst().orElse(0);
- Object original = Array.get(array, index);
- Object flipped;
- if (original instanceof Byte value) {
-  flipped = (byte) (value ^ (1 << random.nextInt(Byte.SIZE)));
- } else if (original instanceof Integer value) {
-  flipped = value ^ (1 << random.nextInt(Integer.SIZE));
- } else {
-  flipped = (Long) original ^ (1L << random.nextInt(Long.SIZE));
- }
- Array.set(array, index, flipped);
- return () -> {
-  if (Array.get(array, index).equals(flipped)) {
-   Array.set(array, index, original);
-  }
- };
-}
+    /** Prefers a nonzero element. The result restores it, unless it was overwritten. */
+    private static Runnable flipRandomBit(Object array, SplittableRandom random) {
+        int index = random.ints(100, 0, Array.getLength(array))
+                .filter(candidate -> Array.getLong(array, candidate) != 0)
+                .findFirst()
+                .orElse(0);
+        Object original = Array.get(array, index);
+        Object flipped;
+        if (original instanceof Byte value) {
+            flipped = (byte) (value ^ (1 << random.nextInt(Byte.SIZE)));
+        } else if (original instanceof Integer value) {
+            flipped = value ^ (1 << random.nextInt(Integer.SIZE));
+        } else {
+            flipped = (Long) original ^ (1L << random.nextInt(Long.SIZE));
+        }
+        Array.set(array, index, flipped);
+        return () -> {
+            if (Array.get(array, index).equals(flipped)) {
+                Array.set(array, index, original);
+            }
+        };
+    }
 
-@Test
-void damagedMemtableIndexHidesNoMember() {
- assertThatThrownBy(() -> findMemberAfterDamage(memtable -> {
-   long[] tags = (long[]) findField(memtable, "tags").get(memtable);
-   Arrays.setAll(tags, index -> tags[index] ^ Long.lowestOneBit(tags[index]));
- })).isInstanceOf(CorruptionException.class);
-}
+    @Test
+    void damagedMemtableIndexHidesNoMember() {
+        assertThatThrownBy(() -> findMemberAfterDamage(memtable -> {
+                    long[] tags = (long[]) findField(memtable, "tags").get(memtable);
+                    Arrays.setAll(tags, index -> tags[index] ^ Long.lowestOneBit(tags[index]));
+                }))
+                .isInstanceOf(CorruptionException.class);
+    }
 
-@Test
-@KnownBug("committed member is found")
-void damagedFieldHidesNoMember() throws Throwable {
- assertThat(findMemberAfterDamage(memtable -> findField(memtable, "isSeeded").set(memtable, true))).as("committed member is found").isTrue();
-}
+    @Test
+    @KnownBug("committed member is found")
+    void damagedFieldHidesNoMember() throws Throwable {
+        assertThat(findMemberAfterDamage(
+                        memtable -> findField(memtable, "isSeeded").set(memtable, true)))
+                .as("committed member is found")
+                .isTrue();
+    }
 
-private static Field findField(Object object, String name) throws NoSuchFieldException {
- return ReflectionSupport.makeAccessible(object.getClass().getDeclaredField(name));
-}
+    private static Field findField(Object object, String name) throws NoSuchFieldException {
+        return ReflectionSupport.makeAccessible(object.getClass().getDeclaredField(name));
+    }
 
-private boolean findMemberAfterDamage(ThrowingConsumer<Object> memtableDamage) throws Throwable {
+    private boolean findMemberAfterDamage(ThrowingConsumer<Object> memtableDamage) throws Throwable {
         byte[] key = ModelState.encode("set-key");
         byte[] member = ModelState.encode("set-member");
         try (StoreProcess owner = startProcess(1)) {
@@ -184,22 +199,25 @@ private boolean findMemberAfterDamage(ThrowingConsumer<Object> memtableDamage) t
                     .contains(key, member, 0);
             assertThat(isFound.getAsBoolean()).isTrue();
 
-for (Object object : listReachableObjects(owner.store)) {
- if (object.getClass().getName().equals("dev.attest.store.set.Memtable")) {
-  memtableDamage.accept(object);
- }
-}
-return isFound.getAsBoolean();
-}}
+            for (Object object : listReachableObjects(owner.store)) {
+                if (object.getClass().getName().equals("dev.attest.store.set.Memtable")) {
+                    memtableDamage.accept(object);
+                }
+            }
+            return isFound.getAsBoolean();
+        }
+    }
 
-private static List<Object> listReachableObjects(Object root) {
- List<Object> objects = new ArrayList<>(List.of(root));
- Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
- for (int index = 0; index < objects.size(); index++) {
-  listReferences(objects.get(index)).filter(object -> object != null && visited.add(object)).forEach(objects::add);
- }
- return objects;
-}
+    private static List<Object> listReachableObjects(Object root) {
+        List<Object> objects = new ArrayList<>(List.of(root));
+        Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (int index = 0; index < objects.size(); index++) {
+            listReferences(objects.get(index))
+                    .filter(object -> object != null && visited.add(object))
+                    .forEach(objects::add);
+        }
+        return objects;
+    }
 
     private void runScenario(Scenario scenario, String text, int distance) {
         String expected = null;
@@ -296,9 +314,11 @@ private static List<Object> listReachableObjects(Object root) {
             return map.values().stream();
         }
         if (object instanceof List<?> list) {
-return list.stream();
-}
-if (!object.getClass().getName().matches("dev.attest.store.(engine|kv|set|memory|io.ByteWriter).*(?<!PairBatch)")) {
+            return list.stream();
+        }
+        if (!object.getClass()
+                .getName()
+                .matches("dev.attest.store.(engine|kv|set|memory|io.ByteWriter).*(?<!PairBatch)")) {
             return Stream.empty();
         }
         return Stream.of(object.getClass().getDeclaredFields())

@@ -195,8 +195,8 @@ final class TaskDirectory {
 
     /** Revokes the manifest, then deletes all files. */
     void wipe() {
-// The damage can be that the directory was deleted.
-isCreated = false;
+        // The damage can be that the directory was deleted.
+        isCreated = false;
         syncedPartitions.remove(partition);
         try {
             fileSystem.delete(path.resolve(Manifest.FILE_NAME));

@@ -1,10 +1,10 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.SpanChecksums;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,7 @@ final class ChunkCache extends EntryCursor {
                     chunk[start + Bytes.getInt(chunk, Integer.BYTES * (1 + part * (start / Integer.BYTES - 1) / 8))];
         }
         int end = getChecksumOffset(chunk);
-int position = end;
+        int position = end;
         for (int low = 1, high = start / Integer.BYTES; low < high; ) {
             int middle = (low + high) >>> 1;
             int entryStart = start + Bytes.getInt(chunk, Integer.BYTES * middle);
@@ -130,14 +130,18 @@ int position = end;
             chunk = readChunk();
             if (chunksByPage[pageIndex] != null && !budget.isExhausted() && chunk.length <= 2 * readBuffer.length) {
                 chunksByPage[pageIndex][chunkIndex] = chunk;
-                addBytes(chunk.length); } } else {
-Entries.verifyChunk(chunk, 0, getChecksumOffset(chunk), Bytes.getInt(chunk, getChecksumOffset(chunk)));
-}
-        entries = new ByteReader(chunk, Bytes.getInt(chunk, 0), getChecksumOffset(chunk)); return chunk; }
+                addBytes(chunk.length);
+            }
+        } else {
+            Entries.verifyChunk(chunk, 0, getChecksumOffset(chunk), Bytes.getInt(chunk, getChecksumOffset(chunk)));
+        }
+        entries = new ByteReader(chunk, Bytes.getInt(chunk, 0), getChecksumOffset(chunk));
+        return chunk;
+    }
 
-private static int getChecksumOffset(byte[] chunk) {
- return chunk.length - Integer.BYTES;
-}
+    private static int getChecksumOffset(byte[] chunk) {
+        return chunk.length - Integer.BYTES;
+    }
 
     private byte[] readChunk() {
         ByteReader input = Objects.requireNonNull(index).readPart(run.getFile(), chunkIndex, readBuffer);
@@ -152,7 +156,8 @@ private static int getChecksumOffset(byte[] chunk) {
         byte[] chunk = Arrays.copyOf(table.getArray(), table.getLength() + length + Integer.BYTES);
         Bytes.putInt(chunk, 0, table.getLength());
         System.arraycopy(input.getArray(), start, chunk, table.getLength(), length);
-Bytes.putInt(chunk, getChecksumOffset(chunk), SpanChecksums.computeChecksum(chunk, 0, getChecksumOffset(chunk)));
+        Bytes.putInt(
+                chunk, getChecksumOffset(chunk), SpanChecksums.computeChecksum(chunk, 0, getChecksumOffset(chunk)));
         return chunk;
     }
 

@@ -1,12 +1,12 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.CorruptionException;
-import dev.attest.store.memory.SpanChecksums;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.SpanChecksums;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +74,10 @@ final class Entries {
         return HASHER.hashLongLongToLong(keyHash, HASHER.hashBytesToLong(array, valueStart, valueLength));
     }
 
-
-/** Throws unless the entries from {@code start} up to {@code end} of {@code chunk} have {@code expectedChecksum}. */
-static void verifyChunk(byte[] chunk, int start, int end, int expectedChecksum) {
- if (SpanChecksums.computeChecksum(chunk, start, end - start) != expectedChecksum) {
-  throw new CorruptionException("a chunk of a key-value run is damaged in memory");
- }
-}
+    /** Throws unless the entries from {@code start} up to {@code end} of {@code chunk} have {@code expectedChecksum}. */
+    static void verifyChunk(byte[] chunk, int start, int end, int expectedChecksum) {
+        if (SpanChecksums.computeChecksum(chunk, start, end - start) != expectedChecksum) {
+            throw new CorruptionException("a chunk of a key-value run is damaged in memory");
+        }
+    }
 }

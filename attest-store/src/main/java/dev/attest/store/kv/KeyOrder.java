@@ -69,10 +69,10 @@ final class KeyOrder {
 
     private boolean isLatest(long address) {
         boolean isReplaced = replaced.get(getBitIndex(address));
-if (isReplaced != replaced.get(getBitIndex(address) + 1)) {
- throw new CorruptionException("the key order of the entry at address " + address + " is damaged in memory");
-}
-return !isReplaced && !log.hasFlag(address, VersionLog.DEAD);
+        if (isReplaced != replaced.get(getBitIndex(address) + 1)) {
+            throw new CorruptionException("the key order of the entry at address " + address + " is damaged in memory");
+        }
+        return !isReplaced && !log.hasFlag(address, VersionLog.DEAD);
     }
 
     private int findLeaf(byte[] array, int keyStart, int keyEnd) {

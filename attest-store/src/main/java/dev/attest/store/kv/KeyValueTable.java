@@ -337,8 +337,11 @@ public final class KeyValueTable implements Table {
     private void readManifest(ByteReader section, List<BlockFile> files, FormatVersion manifestVersion) {
         version = manifestVersion;
         baseSequence = section.readVarLong();
-        // A run of version 1 has no label that proves its transition, so only a scan shows that it has the logged digest.
-isVerified = section.readVarIntAtMost(1) == 1 && version != FormatVersion.V1 && files.stream().allMatch(BlockFile::hasLabel);
+        // A run of version 1 has no label that proves its transition, so only a scan shows that it has the logged
+        // digest.
+        isVerified = section.readVarIntAtMost(1) == 1
+                && version != FormatVersion.V1
+                && files.stream().allMatch(BlockFile::hasLabel);
         state = SweepState.readFrom(section, 0);
         flushedState = state;
         long digest = state.content.digest;

@@ -1,9 +1,9 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.memory.Parity;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.memory.MemoryRegion;
+import dev.attest.store.memory.Parity;
 import dev.attest.store.table.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -147,15 +147,16 @@ final class PageCache {
         }
 
         boolean hasPart(int pageIndex) {
-            return getLength(pageIndex) > 0; }
+            return getLength(pageIndex) > 0;
+        }
 
-long getPosition(int pageIndex) {
- return Parity.requireLong(positions[pageIndex]);
-}
+        long getPosition(int pageIndex) {
+            return Parity.requireLong(positions[pageIndex]);
+        }
 
-int getLength(int pageIndex) {
- return Parity.requireInt(lengths[pageIndex]);
-}
+        int getLength(int pageIndex) {
+            return Parity.requireInt(lengths[pageIndex]);
+        }
 
         int addPart(int pageIndex, byte[] bytes) {
             positions[pageIndex] = Parity.encodeLong(region.getLength());

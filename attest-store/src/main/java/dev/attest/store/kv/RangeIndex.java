@@ -1,12 +1,12 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.memory.Parity;
-import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.Parity;
+import dev.attest.store.memory.SpanChecksums;
 
 /** The first key, position and length of consecutive parts of a run. Immutable. */
 final class RangeIndex {
@@ -17,13 +17,13 @@ final class RangeIndex {
     /** For each part the offset of its key (4), its length (4) and its position (8); the end of the keys (4); the keys. */
     private final byte[] image;
 
-/** A search follows the offsets before these are verified, so each offset also has a {@link Parity}. */
-private final SpanChecksums checksums;
+    /** A search follows the offsets before these are verified, so each offset also has a {@link Parity}. */
+    private final SpanChecksums checksums;
 
     /** Restores an index from its {@link #getImage}. */
     RangeIndex(byte[] image) {
         this.image = image;
-checksums = new SpanChecksums(image, 0, image.length);
+        checksums = new SpanChecksums(image, 0, image.length);
     }
 
     /** Parses the remaining bytes of {@code input}. */
@@ -47,7 +47,7 @@ checksums = new SpanChecksums(image, 0, image.length);
         output.writeInt(Parity.encodeInt(keysStart + keys.getLength()));
         output.writeBytes(keys.getArray(), 0, keys.getLength());
         image = output.toByteArray();
-checksums = new SpanChecksums(image, 0, image.length);
+        checksums = new SpanChecksums(image, 0, image.length);
     }
 
     /** Returns the size of an image without its keys. */
@@ -80,15 +80,16 @@ checksums = new SpanChecksums(image, 0, image.length);
             }
         }
         // The keys of this part and the next prove the result, whatever the other keys were.
-verifyRange(getKeyOffset(low), getKeyOffset(Math.min(getCount(), low + 2)));
-return low; }
+        verifyRange(getKeyOffset(low), getKeyOffset(Math.min(getCount(), low + 2)));
+        return low;
+    }
 
-private void verifyRange(int from, int to) {
- checksums.verifyRange(image, 0, from, to, "the index of a key-value run");
-}
+    private void verifyRange(int from, int to) {
+        checksums.verifyRange(image, 0, from, to, "the index of a key-value run");
+    }
 
     int getLength(int index) {
-verifyRange(PART_BYTES * index, PART_BYTES * (index + 1));
+        verifyRange(PART_BYTES * index, PART_BYTES * (index + 1));
         return Bytes.getInt(image, PART_BYTES * index + LENGTH_OFFSET);
     }
 

@@ -211,11 +211,12 @@ final class RunList {
     }
 
     /** Returns whether a merge of all runs would end the scan that each opening of a run without a label needs. */
-private boolean canGainLabel() {
- return readers.get(0).getRun().getFile().hasLabel() && !readers.get(readers.size() - 1).getRun().getFile().hasLabel();
-}
+    private boolean canGainLabel() {
+        return readers.get(0).getRun().getFile().hasLabel()
+                && !readers.get(readers.size() - 1).getRun().getFile().hasLabel();
+    }
 
-/** No filter helps a scan, so it reads every run. Counts the newest runs whose avoidable seeks have paid for their merge. */
+    /** No filter helps a scan, so it reads every run. Counts the newest runs whose avoidable seeks have paid for their merge. */
     private int countRunsWorthMergingForScans() {
         int runCount = 0;
         long balanceBytes = 0;

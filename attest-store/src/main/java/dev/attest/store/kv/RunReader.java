@@ -1,9 +1,9 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.table.MemoryAccount;
 import java.util.Arrays;
 import java.util.Objects;
@@ -29,7 +29,7 @@ final class RunReader extends EntryCursor {
     private ByteReader chunk = new ByteReader(Bytes.EMPTY);
     private int chunkStart;
     private int chunkEnd;
-private int chunkChecksum;
+    private int chunkChecksum;
 
     /** Every entry of the chunk before {@code seekPosition} is below {@code seekKey}. */
     private byte @Nullable [] seekKey;
@@ -156,9 +156,10 @@ private int chunkChecksum;
     private void seekInPage(byte[] key) {
         int index = Objects.requireNonNull(page).chunks().findPart(key);
         if (index != chunkIndex) {
-            readChunk(index); } else {
-Entries.verifyChunk(chunk.getArray(), chunkStart, chunkEnd, chunkChecksum);
-}
+            readChunk(index);
+        } else {
+            Entries.verifyChunk(chunk.getArray(), chunkStart, chunkEnd, chunkChecksum);
+        }
         int position = seekKey != null && Arrays.compareUnsigned(seekKey, key) <= 0 ? seekPosition : chunkStart;
         chunk.setRange(position, chunkEnd);
         position = Entries.skipBelow(chunk, key);
@@ -174,7 +175,7 @@ Entries.verifyChunk(chunk.getArray(), chunkStart, chunkEnd, chunkChecksum);
         chunkIndex = index;
         chunkStart = chunk.getPosition();
         chunkEnd = chunkStart + chunk.getRemaining();
-chunkChecksum = SpanChecksums.computeChecksum(chunk.getArray(), chunkStart, chunk.getRemaining());
+        chunkChecksum = SpanChecksums.computeChecksum(chunk.getArray(), chunkStart, chunk.getRemaining());
         seekKey = null;
     }
 }

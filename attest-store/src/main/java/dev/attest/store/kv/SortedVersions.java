@@ -1,7 +1,7 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.memory.Parity;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.Parity;
 import java.util.Arrays;
 
 /**
@@ -27,19 +27,22 @@ final class SortedVersions {
     }
 
     long getAddress(int index) {
-        return Parity.requireLong(pairs[2 * index] ^ pairs[2 * index + 1]) ^ (pairs[2 * index] & Long.MAX_VALUE); }
+        return Parity.requireLong(pairs[2 * index] ^ pairs[2 * index + 1]) ^ (pairs[2 * index] & Long.MAX_VALUE);
+    }
 
-private long getDigit(int index) {
- return Parity.requireEven(pairs[2 * index] ^ pairs[2 * index + 1]) ^ pairs[2 * index + 1];
-}
+    private long getDigit(int index) {
+        return Parity.requireEven(pairs[2 * index] ^ pairs[2 * index + 1]) ^ pairs[2 * index + 1];
+    }
 
-private void setPair(int index, long digit, long address) {
- pairs[2 * index] = digit;
- pairs[2 * index + 1] = address | (long) Long.bitCount(digit ^ address) << (Long.SIZE - 1);
-}
+    private void setPair(int index, long digit, long address) {
+        pairs[2 * index] = digit;
+        pairs[2 * index + 1] = address | (long) Long.bitCount(digit ^ address) << (Long.SIZE - 1);
+    }
 
     /** Replaces a version by another one of the same key. */
-    void setAddress(int index, long address) { setPair(index, getDigit(index), address); }
+    void setAddress(int index, long address) {
+        setPair(index, getDigit(index), address);
+    }
 
     /** Returns the number of keys below the one from {@code start} to {@code end} in {@code array}. */
     int countKeysBelow(byte[] array, int start, int end) {
@@ -62,7 +65,7 @@ private void setPair(int index, long digit, long address) {
         while (low < high) {
             int middle = (low + high) >>> 1;
             long middleDigit = getDigit(middle);
-if (middleDigit == digit
+            if (middleDigit == digit
                     ? log.compareKey(getAddress(middle), array, start, end) < 0
                     : middleDigit < digit) {
                 low = middle + 1;
@@ -132,8 +135,13 @@ if (middleDigit == digit
 
     private void updateDigit(int index) {
         long address = getAddress(index);
-        setPair(index, readDigit(
-                log.getSegment(address), VersionLog.getKeyStart(address) + prefixLength, log.getValueStart(address)), address);
+        setPair(
+                index,
+                readDigit(
+                        log.getSegment(address),
+                        VersionLog.getKeyStart(address) + prefixLength,
+                        log.getValueStart(address)),
+                address);
     }
 
     /** Returns up to 8 bytes, padded with zeros, as a number whose signed order is their unsigned order. */

@@ -1,7 +1,7 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.memory.Parity;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.memory.Parity;
 import dev.attest.store.table.SeededHash;
 
 /**
@@ -13,7 +13,7 @@ final class VersionIndex {
     private static final int MIN_SLOT_COUNT = 16;
     private static final long ADDRESS_MASK = 0xFFFFFFFFL;
     private static final long PARITY_BIT = 1L << Integer.SIZE;
-private static final long DEAD_ADDRESS = 1;
+    private static final long DEAD_ADDRESS = 1;
     private static final int MAX_EQUAL_TAG_COUNT = 8;
 
     private final VersionLog log;
@@ -142,8 +142,8 @@ private static final long DEAD_ADDRESS = 1;
         }
         slots = new long[Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(usedCount))];
         for (long encoded : previous) {
-long slot = decodeSlot(encoded);
- if (isLive(slot)) {
+            long slot = decodeSlot(encoded);
+            if (isLive(slot)) {
                 int index = computeFirstIndex(slot);
                 while (getSlot(index) != 0) {
                     index = computeNextIndex(index);
@@ -155,18 +155,18 @@ long slot = decodeSlot(encoded);
     }
 
     private long getSlot(int index) {
- return decodeSlot(slots[index]);
-}
+        return decodeSlot(slots[index]);
+    }
 
-private void setSlot(int index, long slot) {
- slots[index] = slot | (Long.bitCount(slot) & 1) * PARITY_BIT;
-}
+    private void setSlot(int index, long slot) {
+        slots[index] = slot | (Long.bitCount(slot) & 1) * PARITY_BIT;
+    }
 
-private static long decodeSlot(long encoded) {
- return Parity.requireEven(encoded) & ~PARITY_BIT;
-}
+    private static long decodeSlot(long encoded) {
+        return Parity.requireEven(encoded) & ~PARITY_BIT;
+    }
 
-private boolean isLive(long slot) {
+    private boolean isLive(long slot) {
         return slot != 0 && base + (slot & ADDRESS_MASK) >= log.getHead();
     }
 

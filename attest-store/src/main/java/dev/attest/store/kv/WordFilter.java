@@ -10,15 +10,16 @@ import dev.attest.store.memory.Parity;
 /** A Bloom filter that sets 5 bits of one 64-bit word per key: about 0.5% false positives at 16 bits per key. */
 final class WordFilter {
     /** Each word has its {@link Parity}. */
-private final byte[] words;
+    private final byte[] words;
 
     WordFilter(ByteReader input) {
         words = input.readBytes(8 * input.readVarIntAtMost(input.getRemaining() / 8));
         if (words.length == 0) {
-            throw new CorruptionException("a run filter is empty"); }
-for (int offset = 0; offset < words.length; offset += Long.BYTES) {
- Bytes.putLong(words, offset, Parity.encodeFilterWord(Bytes.getLong(words, offset)));
-}
+            throw new CorruptionException("a run filter is empty");
+        }
+        for (int offset = 0; offset < words.length; offset += Long.BYTES) {
+            Bytes.putLong(words, offset, Parity.encodeFilterWord(Bytes.getLong(words, offset)));
+        }
     }
 
     static void writeFilter(ByteWriter output, long[] keyHashes, int keyCount) {
@@ -34,7 +35,8 @@ for (int offset = 0; offset < words.length; offset += Long.BYTES) {
 
     boolean mayContain(long keyHash) {
         long mask = computeMask(keyHash);
-        return (Parity.decodeFilterWord(Bytes.getLong(words, 8 * computeWordIndex(keyHash, words.length / 8))) & mask) == mask;
+        return (Parity.decodeFilterWord(Bytes.getLong(words, 8 * computeWordIndex(keyHash, words.length / 8))) & mask)
+                == mask;
     }
 
     /** Tests the result of {@link #getWords} at {@code position} of {@code region}. A released region excludes no key. */
@@ -44,9 +46,9 @@ for (int offset = 0; offset < words.length; offset += Long.BYTES) {
         return (Parity.decodeFilterWord(word) & mask) == mask || !region.isValid();
     }
 
-byte[] getWords() {
-return words;
-}
+    byte[] getWords() {
+        return words;
+    }
 
     private static int computeWordIndex(long keyHash, int wordCount) {
         return (int) (((keyHash >>> 32) * wordCount) >>> 32);

@@ -141,9 +141,9 @@ public final class MemoryRegion {
         onRelease.accept(this);
     }
 
-private int getPage(int pageIndex) {
-return Parity.requireInt(pages[pageIndex]);
-}
+    private int getPage(int pageIndex) {
+        return Parity.requireInt(pages[pageIndex]);
+    }
 
     /** The pages of one region. Running it frees them. */
     private static final class Allocation implements Runnable {
@@ -158,8 +158,8 @@ return Parity.requireInt(pages[pageIndex]);
 
         synchronized int addPage() {
             int page = PageAllocator.allocatePage(getSizeBits(pageCount));
-pages[pageCount++] = Parity.encodeInt(page);
-return page;
+            pages[pageCount++] = Parity.encodeInt(page);
+            return page;
         }
 
         @Override
@@ -167,10 +167,10 @@ return page;
             while (pageCount > 0) {
                 pageCount--;
                 int page = Parity.decodeInt(pages[pageCount]);
-// A damaged entry can name the page of another region, so its own page stays allocated.
-if (page >= 0) {
-PageAllocator.freePage(page, getSizeBits(pageCount));
-}
+                // A damaged entry can name the page of another region, so its own page stays allocated.
+                if (page >= 0) {
+                    PageAllocator.freePage(page, getSizeBits(pageCount));
+                }
             }
         }
 

@@ -1,6 +1,7 @@
 package dev.attest.store.memory;
 
 import dev.attest.store.CorruptionException;
+
 /** Protects words that stay in memory for days, where a flipped bit would hide an entry. The highest bit makes the parity even. */
 public final class Parity {
     private Parity() {}
@@ -25,27 +26,26 @@ public final class Parity {
         return (encoded & Integer.MAX_VALUE) | -(Integer.bitCount(encoded) & 1);
     }
 
+    /** Adds the parity to {@code value}, which is not negative. */
+    public static long encodeLong(long value) {
+        return encodeFilterWord(value);
+    }
 
-/** Adds the parity to {@code value}, which is not negative. */
-public static long encodeLong(long value) {
- return encodeFilterWord(value);
-}
+    /** Reverses {@link #encodeLong}, and throws {@link CorruptionException} if a bit has flipped. */
+    public static long requireLong(long encoded) {
+        return requireEven(encoded) & Long.MAX_VALUE;
+    }
 
-/** Reverses {@link #encodeLong}, and throws {@link CorruptionException} if a bit has flipped. */
-public static long requireLong(long encoded) {
- return requireEven(encoded) & Long.MAX_VALUE;
-}
+    /** Reverses {@link #encodeInt}, and throws {@link CorruptionException} if a bit has flipped. */
+    public static int requireInt(int encoded) {
+        return (int) requireEven(Integer.toUnsignedLong(encoded)) & Integer.MAX_VALUE;
+    }
 
-/** Reverses {@link #encodeInt}, and throws {@link CorruptionException} if a bit has flipped. */
-public static int requireInt(int encoded) {
- return (int) requireEven(Integer.toUnsignedLong(encoded)) & Integer.MAX_VALUE;
-}
-
-/** Returns {@code word}, and throws {@link CorruptionException} if its parity is odd. */
-public static long requireEven(long word) {
- if ((Long.bitCount(word) & 1) != 0) {
-  throw new CorruptionException("a word of an index in memory does not match its parity");
- }
- return word;
-}
+    /** Returns {@code word}, and throws {@link CorruptionException} if its parity is odd. */
+    public static long requireEven(long word) {
+        if ((Long.bitCount(word) & 1) != 0) {
+            throw new CorruptionException("a word of an index in memory does not match its parity");
+        }
+        return word;
+    }
 }

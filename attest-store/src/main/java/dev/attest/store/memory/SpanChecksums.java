@@ -1,7 +1,7 @@
 package dev.attest.store.memory;
 
-import java.util.zip.CRC32C;
 import dev.attest.store.CorruptionException;
+import java.util.zip.CRC32C;
 
 /** A checksum for each span of some bytes that stay in memory, so that a use verifies only the bytes that it needs. Immutable. */
 public final class SpanChecksums {

@@ -1,8 +1,8 @@
 package dev.attest.store.set;
 
-import dev.attest.store.memory.Parity;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.Bytes;
+import dev.attest.store.memory.Parity;
 
 /**
  * Entries on the heap in insertion order, each identified by its byte offset. Any thread may read a log that is no longer
@@ -125,10 +125,10 @@ final class EntryLog {
     }
 
     private static long readHeaderWord(byte[] entries, int offset) {
- return Parity.requireLong(Bytes.getLong(entries, offset));
-}
+        return Parity.requireLong(Bytes.getLong(entries, offset));
+    }
 
-static long getTimestamp(byte[] entries, int offset) {
+    static long getTimestamp(byte[] entries, int offset) {
         return readHeaderWord(entries, offset) >>> 16;
     }
 
@@ -188,18 +188,20 @@ static long getTimestamp(byte[] entries, int offset) {
     }
 
     boolean isPair(int offset, PairBatch pairs, int index) {
- int prefix = getPrefix(array, offset);
- if (prefix != PairHasher.getPrefix(pairs.getHashes()[index])) {
-  return false;
- }
- byte[] key = pairs.getKey(index);
- if (pairs.isMember(index, getShape(offset), array, offset + HEADER_BYTES) && keys.isKey(getKeyCode(offset), key, 0, key.length)) {
-  return true;
- }
- // A damaged pair must not look like another one with the same prefix.
- if (!keys.isIntact(getKeyCode(offset), hasher) || PairHasher.getPrefix(computeHash(offset)) != prefix) {
-  throw new CorruptionException("the entry at offset " + offset + " of a windowed set's memory does not match its hash");
- }
- return false;
-}
+        int prefix = getPrefix(array, offset);
+        if (prefix != PairHasher.getPrefix(pairs.getHashes()[index])) {
+            return false;
+        }
+        byte[] key = pairs.getKey(index);
+        if (pairs.isMember(index, getShape(offset), array, offset + HEADER_BYTES)
+                && keys.isKey(getKeyCode(offset), key, 0, key.length)) {
+            return true;
+        }
+        // A damaged pair must not look like another one with the same prefix.
+        if (!keys.isIntact(getKeyCode(offset), hasher) || PairHasher.getPrefix(computeHash(offset)) != prefix) {
+            throw new CorruptionException(
+                    "the entry at offset " + offset + " of a windowed set's memory does not match its hash");
+        }
+        return false;
+    }
 }

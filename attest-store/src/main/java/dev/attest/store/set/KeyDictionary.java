@@ -88,12 +88,14 @@ final class KeyDictionary {
     }
 
     /** Returns whether the key of {@code code} still has its hash. */
-boolean isIntact(int code, PairHasher hasher) {
- return offsets[code] >= 0 && offsets[code] <= offsets[code + 1] && offsets[code + 1] <= keys.getLength()
-   && hasher.hashKey(keys.getArray(), offsets[code], getLength(code)) == hashes[code];
-}
+    boolean isIntact(int code, PairHasher hasher) {
+        return offsets[code] >= 0
+                && offsets[code] <= offsets[code + 1]
+                && offsets[code + 1] <= keys.getLength()
+                && hasher.hashKey(keys.getArray(), offsets[code], getLength(code)) == hashes[code];
+    }
 
-/** Returns the code of the key, or {@link #ABSENT}. */
+    /** Returns the code of the key, or {@link #ABSENT}. */
     int findCode(long keyHash, byte[] array, int offset, int length) {
         int mask = slots.length - 1;
         int firstSlot = (int) (isSeeded ? SeededHash.hashBytes(array, offset, length) : keyHash);

@@ -45,8 +45,8 @@ final class Run {
     /** Null for a run of format version 1, until it has been scanned. */
     private volatile @Nullable BucketDigests digests;
 
-/** False while only the manifest says what the file holds: it has no label, and has not been scanned. */
-private volatile boolean isVerified = true;
+    /** False while only the manifest says what the file holds: it has no label, and has not been scanned. */
+    private volatile boolean isVerified = true;
 
     Run(
             BlockFile file,
@@ -68,8 +68,8 @@ private volatile boolean isVerified = true;
                 version != FormatVersion.V1 && input.readVarIntAtMost(1) == 1 ? BucketDigests.readFrom(input) : null;
         file.verifyLabel(output -> layout.writeWithDigests(output, digests));
         Run run = new Run(file, layout, digests, null, memory);
-run.isVerified = file.hasLabel();
-return run;
+        run.isVerified = file.hasLabel();
+        return run;
     }
 
     void writeTo(ByteWriter output, FormatVersion version) {
@@ -90,29 +90,32 @@ return run;
     }
 
     boolean isVerified() {
- return isVerified;
-}
+        return isVerified;
+    }
 
-/** Throws {@link CorruptionException} unless the entries are those that the manifest describes. */
-void verifyEntries(PairHasher hasher, Runnable cancellationCheck) {
- BucketDigests stated = digests;
- BucketLayout buckets = stated == null ? new BucketLayout(BucketLayout.MAX_WIDTH_BITS, 0) : stated.getLayout();
- BucketDigests scanned = scanDigests(buckets, hasher, cancellationCheck);
- if (stated != null) {
-  scanned.combineBuckets(buckets).verifyEquals(stated.combineBuckets(buckets), file.getReference().getFileName());
- }
- isVerified = true;
-}
+    /** Throws {@link CorruptionException} unless the entries are those that the manifest describes. */
+    void verifyEntries(PairHasher hasher, Runnable cancellationCheck) {
+        BucketDigests stated = digests;
+        BucketLayout buckets = stated == null ? new BucketLayout(BucketLayout.MAX_WIDTH_BITS, 0) : stated.getLayout();
+        BucketDigests scanned = scanDigests(buckets, hasher, cancellationCheck);
+        if (stated != null) {
+            scanned.combineBuckets(buckets)
+                    .verifyEquals(
+                            stated.combineBuckets(buckets), file.getReference().getFileName());
+        }
+        isVerified = true;
+    }
 
-/** Computes the digests from the entries, and compares those with the layout. */
+    /** Computes the digests from the entries, and compares those with the layout. */
     BucketDigests scanDigests(BucketLayout buckets, PairHasher hasher, Runnable cancellationCheck) {
         BucketDigests scanned = new BucketDigests(buckets);
         for (RunCursor entry = new RunCursor(this, hasher); entry.advance(); ) {
             cancellationCheck.run();
-if (entry.timestamp > layout.maxTimestamp()) {
- throw new CorruptionException(file.getReference().getFileName() + " has an entry above its maxTimestamp " + layout.maxTimestamp());
-}
-scanned.addEntry(entry.hash, entry.timestamp);
+            if (entry.timestamp > layout.maxTimestamp()) {
+                throw new CorruptionException(file.getReference().getFileName()
+                        + " has an entry above its maxTimestamp " + layout.maxTimestamp());
+            }
+            scanned.addEntry(entry.hash, entry.timestamp);
         }
         return scanned;
     }

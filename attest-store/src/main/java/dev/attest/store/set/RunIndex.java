@@ -1,13 +1,12 @@
 package dev.attest.store.set;
 
-import dev.attest.store.memory.SpanChecksums;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.memory.MemoryRegion;
 import dev.attest.store.memory.Parity;
+import dev.attest.store.memory.SpanChecksums;
 import dev.attest.store.table.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class RunIndex {
     /** A dictionary stays on disk unless it has at most one byte for this many entries. */
     private static final int MIN_ENTRIES_PER_DICTIONARY_BYTE = 8;
-
-    
 
     private static final ThreadLocal<byte[]> BLOCKS =
             ThreadLocal.withInitial(() -> new byte[2 * BlockFile.BLOCK_BYTES]);
@@ -128,13 +125,13 @@ final class RunIndex {
     }
 
     private ByteReader readDictionary(MemoryRegion region, int start, int end) {
-int position = start - start % SpanChecksums.SPAN_BYTES;
-int spansEnd = Math.min(layout.dictionaryBytes(), end + Math.floorMod(-end, SpanChecksums.SPAN_BYTES));
-byte[] bytes = region.copyBytes(position, spansEnd - position);
-region.requireValid();
-dictionaryChecksums.verifyRange(bytes, -position, start, end, "the dictionary of a run");
-return new ByteReader(bytes, start - position, end - position);
-}
+        int position = start - start % SpanChecksums.SPAN_BYTES;
+        int spansEnd = Math.min(layout.dictionaryBytes(), end + Math.floorMod(-end, SpanChecksums.SPAN_BYTES));
+        byte[] bytes = region.copyBytes(position, spansEnd - position);
+        region.requireValid();
+        dictionaryChecksums.verifyRange(bytes, -position, start, end, "the dictionary of a run");
+        return new ByteReader(bytes, start - position, end - position);
+    }
 
     private CorruptionException describeDamage(String part) {
         return new CorruptionException(

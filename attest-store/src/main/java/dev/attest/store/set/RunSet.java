@@ -134,28 +134,31 @@ final class RunSet {
     }
 
     /** Returns whether {@link #verifyRuns} would block the task's thread for too long. */
-boolean needsBackgroundVerification() {
- long entryCount = 0;
- for (Run run : runs) {
-  entryCount += run.isVerified() ? 0 : run.getEntryCount();
- }
- return entryCount > ExpiryAudit.MAX_INLINE_SCAN_COUNT;
-}
+    boolean needsBackgroundVerification() {
+        long entryCount = 0;
+        for (Run run : runs) {
+            entryCount += run.isVerified() ? 0 : run.getEntryCount();
+        }
+        return entryCount > ExpiryAudit.MAX_INLINE_SCAN_COUNT;
+    }
 
-/** Returns the verification of one run, while {@link #needsBackgroundVerification}. */
-TableJob prepareVerification(PairHasher hasher) {
- Run source = runs.stream().filter(run -> !run.isVerified()).findFirst().orElseThrow();
- return new RunJob<Run>(source.getFile().getLength(), context -> {
-  source.verifyEntries(hasher, context::checkCancelled);
-  return null;
- }, unused -> {});
-}
+    /** Returns the verification of one run, while {@link #needsBackgroundVerification}. */
+    TableJob prepareVerification(PairHasher hasher) {
+        Run source = runs.stream().filter(run -> !run.isVerified()).findFirst().orElseThrow();
+        return new RunJob<Run>(
+                source.getFile().getLength(),
+                context -> {
+                    source.verifyEntries(hasher, context::checkCancelled);
+                    return null;
+                },
+                unused -> {});
+    }
 
-void verifyRuns(PairHasher hasher) {
- runs.stream().filter(run -> !run.isVerified()).forEach(run -> run.verifyEntries(hasher, () -> {}));
-}
+    void verifyRuns(PairHasher hasher) {
+        runs.stream().filter(run -> !run.isVerified()).forEach(run -> run.verifyEntries(hasher, () -> {}));
+    }
 
-void shrinkFilters() {
+    void shrinkFilters() {
         filters.update();
     }
 

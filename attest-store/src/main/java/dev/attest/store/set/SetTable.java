@@ -227,10 +227,11 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public boolean needsAudit() {
- return needsExpiryAudit() || runs.needsBackgroundVerification();
-}
+        return needsExpiryAudit() || runs.needsBackgroundVerification();
+    }
 
-private boolean needsExpiryAudit() { return expiryAudit != null && !expiryAudit.hasPassed() && !state.hasDigests();
+    private boolean needsExpiryAudit() {
+        return expiryAudit != null && !expiryAudit.hasPassed() && !state.hasDigests();
     }
 
     @Override
@@ -253,8 +254,8 @@ private boolean needsExpiryAudit() { return expiryAudit != null && !expiryAudit.
     @Override
     public void openBuffer(StoreDefinition definition) {
         dropBuffer();
-runs.verifyRuns(hasher);
- buffer = new SetBuffer(this, memtable, hasher, state, definition.windowSeconds());
+        runs.verifyRuns(hasher);
+        buffer = new SetBuffer(this, memtable, hasher, state, definition.windowSeconds());
     }
 
     @Override
@@ -379,9 +380,9 @@ runs.verifyRuns(hasher);
             return expiryAudit.prepareScan(state, runs.getRuns(), listLogs());
         }
         if (runs.needsBackgroundVerification()) {
- return runs.prepareVerification(hasher);
-}
-if (flushedState.buckets() != null && !hasScannedRuns) {
+            return runs.prepareVerification(hasher);
+        }
+        if (flushedState.buckets() != null && !hasScannedRuns) {
             Run run = findRunWithoutDigests();
             if (run != null) {
                 return new DigestScan(run, Objects.requireNonNull(firstBuckets), hasher);

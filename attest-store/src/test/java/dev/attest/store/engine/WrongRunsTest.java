@@ -1,8 +1,5 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.io.FileReference;
-import java.nio.file.Files;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +15,12 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.FileReference;
 import dev.attest.store.io.LocalFileSystem;
 import dev.attest.store.set.WindowedSetFactory;
 import dev.attest.store.table.TableSummary;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +40,7 @@ class WrongRunsTest extends ManifestTestBase {
     private static final int RUN_COUNT = 3;
 
     private int memberCount = 1;
-private int firstKey;
+    private int firstKey;
 
     /** A manifest's entry of one store, divided into what precedes the runs and the description of each. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -228,68 +227,72 @@ private int firstKey;
     }
 
     @ParameterizedTest
-@CsvSource({"false, 1", "true, 1", "false, 30000", "true, 30000"})
-void foreignRunOfVersion1IsFoundBeforeTheFirstWrite(boolean isMigrated, int runEntryCount) throws IOException {
- memberCount = runEntryCount;
- Path ownPath = path;
- path = ownPath.resolve("foreign");
- firstKey = 100;
- writeRun(FormatVersion.V1);
- FileReference foreignFile = readManifest().tables().get(0).files().get(0);
- log.clear();
- path = ownPath;
- firstKey = 0;
- writeRuns(FormatVersion.V1);
- if (isMigrated) {
-  memberCount = 0;
-  runMigration();
- }
- openForWriting();
+    @CsvSource({"false, 1", "true, 1", "false, 30000", "true, 30000"})
+    void foreignRunOfVersion1IsFoundBeforeTheFirstWrite(boolean isMigrated, int runEntryCount) throws IOException {
+        memberCount = runEntryCount;
+        Path ownPath = path;
+        path = ownPath.resolve("foreign");
+        firstKey = 100;
+        writeRun(FormatVersion.V1);
+        FileReference foreignFile = readManifest().tables().get(0).files().get(0);
+        log.clear();
+        path = ownPath;
+        firstKey = 0;
+        writeRuns(FormatVersion.V1);
+        if (isMigrated) {
+            memberCount = 0;
+            runMigration();
+        }
+        openForWriting();
 
- Files.copy(path.resolve("foreign/0/" + foreignFile.getFileName()), path.resolve("0/" + foreignFile.getFileName()));
- Manifest.TableEntry table = readManifest().tables().get(0);
- List<FileReference> files = new ArrayList<>(table.files());
- files.set(0, foreignFile);
- replaceStore(0, new Manifest.TableEntry(table.definition(), files, table.section()));
+        Files.copy(
+                path.resolve("foreign/0/" + foreignFile.getFileName()), path.resolve("0/" + foreignFile.getFileName()));
+        Manifest.TableEntry table = readManifest().tables().get(0);
+        List<FileReference> files = new ArrayList<>(table.files());
+        files.set(0, foreignFile);
+        replaceStore(0, new Manifest.TableEntry(table.definition(), files, table.section()));
 
- assertThatThrownBy(this::openForWriting).isInstanceOf(CorruptionException.class).hasMessageContainingAll(foreignFile.getFileName(), "digest");
-}
+        assertThatThrownBy(this::openForWriting)
+                .isInstanceOf(CorruptionException.class)
+                .hasMessageContainingAll(foreignFile.getFileName(), "digest");
+    }
 
-@Test
-void migrationReplacesKeyValueRunsThatHaveNoLabel() throws IOException {
- writeRun(FormatVersion.V1);
- List<FileReference> version1Files = readManifest().tables().get(1).files();
+    @Test
+    void migrationReplacesKeyValueRunsThatHaveNoLabel() throws IOException {
+        writeRun(FormatVersion.V1);
+        List<FileReference> version1Files = readManifest().tables().get(1).files();
 
- runMigration();
+        runMigration();
 
- assertThat(readManifest().tables().get(1).files()).doesNotContainAnyElementsOf(version1Files);
- assertEvidence(Evidence.Kind.INTACT);
-}
+        assertThat(readManifest().tables().get(1).files()).doesNotContainAnyElementsOf(version1Files);
+        assertEvidence(Evidence.Kind.INTACT);
+    }
 
-private void openForWriting() {
- try (StateDirectory directory = openDirectory()) {
-  TaskStore store = directory.openTask(IDENTITY);
-  assertThat(countAuditedCommits(store)).isZero();
-  var unused = store.openWriteBuffer(DEFINITIONS);
- }
-}
+    private void openForWriting() {
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            assertThat(countAuditedCommits(store)).isZero();
+            var unused = store.openWriteBuffer(DEFINITIONS);
+        }
+    }
 
-@Test
-void wipeAfterTheDeletionOfTheDirectoryCreatesItAgain() throws IOException {
- try (StateDirectory directory = openDirectory()) {
-  TaskStore store = directory.openTask(IDENTITY);
-  commitEntry(store, store.openWriteBuffer(DEFINITIONS));
-  writeCheckpoint(store);
-  Files.move(path.resolve("0"), path.resolve("deleted"));
+    @Test
+    void wipeAfterTheDeletionOfTheDirectoryCreatesItAgain() throws IOException {
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            commitEntry(store, store.openWriteBuffer(DEFINITIONS));
+            writeCheckpoint(store);
+            Files.move(path.resolve("0"), path.resolve("deleted"));
 
-  store.wipe();
-  log.forEach(store::apply);
-  writeCheckpoint(store);
- }
- assertEvidence(Evidence.Kind.INTACT);
-}
+            store.wipe();
+            log.forEach(store::apply);
+            writeCheckpoint(store);
+        }
+        assertEvidence(Evidence.Kind.INTACT);
+    }
 
-@Test void keyValueRunsOfVersion1AreScannedBeforeTheFirstWrite() throws IOException {
+    @Test
+    void keyValueRunsOfVersion1AreScannedBeforeTheFirstWrite() throws IOException {
         writeRuns(FormatVersion.V1);
         replaceStore(1, readStore(1).selectRuns(List.of(0, 2), List.of(0, 2)));
         try (StateDirectory directory = openDirectory()) {

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka.protocol;
 
-import org.apache.kafka.common.network.ChannelState;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.metrics.Sensor;
+import org.apache.kafka.common.network.ChannelState;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.NetworkSend;
 import org.apache.kafka.common.network.Selector;
@@ -48,7 +48,7 @@ final class NetworkClients {
         ReceiveBuffers buffers = new ReceiveBuffers();
         TrafficCounter traffic = TrafficCounter.fromConfig(config);
         CredentialSource credentials = CredentialSource.fromConfig(config);
-return new Selector(
+        return new Selector(
                 NetworkReceive.UNLIMITED,
                 config.getLong("connections.max.idle.ms"),
                 createDisabledMetrics(),
@@ -68,12 +68,13 @@ return new Selector(
                     super.poll(1);
                 }
                 for (NetworkReceive response : completedReceives()) {
-                    traffic.addResponse(response.size()); }
-for (ChannelState state : disconnected().values()) {
- if (state.state() == ChannelState.State.AUTHENTICATION_FAILED) {
-  credentials.reportAuthenticationFailure();
- }
-}
+                    traffic.addResponse(response.size());
+                }
+                for (ChannelState state : disconnected().values()) {
+                    if (state.state() == ChannelState.State.AUTHENTICATION_FAILED) {
+                        credentials.reportAuthenticationFailure();
+                    }
+                }
             }
 
             @Override

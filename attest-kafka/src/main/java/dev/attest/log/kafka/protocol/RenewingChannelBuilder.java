@@ -43,7 +43,7 @@ final class RenewingChannelBuilder implements ChannelBuilder {
 
     private List<ByteBuffer> loadedStores = List.of();
     private Map<String, Object> loadedSettings = Map.of();
-private long retryAtMs = Long.MIN_VALUE;
+    private long retryAtMs = Long.MIN_VALUE;
 
     RenewingChannelBuilder(AbstractConfig config, LogContext logContext) {
         this.config = config;
@@ -60,7 +60,9 @@ private long retryAtMs = Long.MIN_VALUE;
             String id, SelectionKey key, int maxReceiveBytes, MemoryPool pool, ChannelMetadataRegistry registry) {
         List<ByteBuffer> stores = readStores();
         // An application can delete a temporary keystore after the start.
-        boolean isRenewed = stores.size() >= loadedStores.size() && !(stores.equals(loadedStores) && credentials.getReloadedSettings().equals(loadedSettings));
+        boolean isRenewed = stores.size() >= loadedStores.size()
+                && !(stores.equals(loadedStores)
+                        && credentials.getReloadedSettings().equals(loadedSettings));
         if (isRenewed && BrokerConnections.getNowMs() >= retryAtMs) {
             try {
                 addBuilder(stores);
@@ -79,8 +81,8 @@ private long retryAtMs = Long.MIN_VALUE;
 
     private void addBuilder(List<ByteBuffer> stores) {
         Map<String, Object> settings = credentials.getReloadedSettings();
-builders.push(credentials.loadCredentials(config, this::createBuilder));
-loadedSettings = settings;
+        builders.push(credentials.loadCredentials(config, this::createBuilder));
+        loadedSettings = settings;
         loadedStores = stores;
     }
 

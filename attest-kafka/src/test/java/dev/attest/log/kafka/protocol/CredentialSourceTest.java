@@ -28,15 +28,15 @@ class CredentialSourceTest {
     }
 
     @Test
-void failuresThatAreFarApartDoNotStopTheWorker() {
- failLoad();
- nowMs += 100 * CredentialSource.FAILURE_TIMEOUT_MS;
- failLoad();
+    void failuresThatAreFarApartDoNotStopTheWorker() {
+        failLoad();
+        nowMs += 100 * CredentialSource.FAILURE_TIMEOUT_MS;
+        failLoad();
 
- assertThat(supervisor.getFatalError()).isNull();
-}
+        assertThat(supervisor.getFatalError()).isNull();
+    }
 
-private void failLoad() {
+    private void failLoad() {
         assertThatThrownBy(() -> source.loadCredentials(config, current -> {
                     throw new KafkaException("wrong password");
                 }))
