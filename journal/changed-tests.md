@@ -18,7 +18,7 @@ Later commits had already restored the fuzzing of format 1 (9987e45) and `PeerVe
 
 ## Weaker, and left so
 
-- 0451a5a3: about one in eight runs of the repartitioning job remains eligible for `TORN_TRANSACTION`. The others can delete the evidence, which is a known issue with a `@KnownBug` test in `TornTransactionTest`. Remove the exclusion with that bug.
+- 0451a5a3: about one in eight runs of the repartitioning job remains eligible for `TORN_TRANSACTION`. The others can delete the evidence, which is a known issue with a `@KnownBug` test in `TornTransactionTest`. The exclusion was [removed with that bug](truncated-tear.md).
 - 1d6d349: a worker's 500 ms pause in its first 8 s is no longer always tolerated. The doubled timeout was removed [on purpose](suspicions.md), and the test follows the documented timeouts.
 
 ## As strict

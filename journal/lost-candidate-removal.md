@@ -10,4 +10,6 @@
 
 **Rejected.** New seeds before each removal. A new application's first records would wait for all its tasks.
 
-**Open.** The gap remains if no worker that has read the removal survives, or until one has appended it. `MissingEvidenceTest` shows it.
+**Second fix.** The gap remained if no worker that had read the removal survived (`MissingEvidenceTest`). A log loses its tail only at an election. So a task that needs a removal first asks whether the control topic has had one since the seeds. If so, it appends a reset, and every task seeds the set again from its state.
+
+**Cost.** After such an election, a key on which the candidates disagree waits until every task has run. Nothing waits once one candidate is left. While a worker of an older release counts, only the first fix applies.

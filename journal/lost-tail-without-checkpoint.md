@@ -24,4 +24,4 @@ A late reply can show a later owner's commit. So a finding counts only after the
 
 **Cost.** About 14 bytes per commit. An acquisition needs the group's coordinator and the output's leader, and one more fetch after its barrier; the time was not measured.
 
-**Open.** In an output partition that tasks share, a transaction cannot be attributed to a task, so only the group is evidence there. `SharedOutputLossTest` shows it.
+An output partition that tasks share needs [other evidence](shared-output-loss.md).

@@ -8,4 +8,4 @@
 
 **Test.** `OutputPartitioningTest`.
 
-**Limit.** A task that was never acquired in between, or whose baseline append failed, still halts.
+**Second fix.** A task that was never acquired in between still halted (`MissingEvidenceTest`). Now a task records on the control topic that an output is shared before it writes there. That topic's results are never evidence again, and its commits pay for [write receipts](shared-output-loss.md) even after the rollback.

@@ -12,4 +12,4 @@
 
 **Cost.** An acquisition decodes the transactional batches after the first one of its last commit.
 
-**Open.** If only the marker is lost and its coordinator has completed the transaction, no fence ends it, and the task stalls at its barrier (`LostCommitsTest.hangingTransactionInTheChangelogHaltsTheTask`). In the runs where a fence did abort it, the task repaired it and then halted for the later commits.
+The loss of [only the marker](lost-marker.md) is a separate case.

@@ -42,5 +42,5 @@ These follow from the code; no latency was measured.
 
 ## Limits
 
-A tear goes unnoticed if its marker is deleted before the task is acquired again, or if an older release wrote the transaction
-or acquires the task. Between a tear and its repair, readers see the committed half alone.
+A tear can go unnoticed if its [marker is deleted](truncated-tear.md) before the task is acquired again, or with an
+[older release](unindexed-tear.md). Between a tear and its repair, readers see the committed half alone.
