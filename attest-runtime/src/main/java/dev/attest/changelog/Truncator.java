@@ -3,9 +3,9 @@ package dev.attest.changelog;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
-import dev.attest.store.InputPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -65,11 +65,7 @@ public final class Truncator {
         for (String topic : topics.managed()) {
             all.add(new Truncator(
                     new TopicPartition(topic, partition),
-                    header -> header.progress()
-                                    .positions()
-                                    .getOrDefault(topic, new InputPosition(0, -1))
-                                    .offset()
-                            - 1,
+                    header -> StageOffsets.getProcessedOffset(header.progress(), topic, Integer.MAX_VALUE) - 1,
                     delayMs,
                     topics.outputs().contains(topic)));
         }

@@ -6,6 +6,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
+import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitHeader;
@@ -116,6 +117,10 @@ public final class UnreadInputSearch implements InputSearch {
                     return false;
                 }
                 CommitHeader last = search.getLastCommit();
+                if (last != null && StageOffsets.hasUnprocessedRecords(last.progress(), input.topic())) {
+                    unreadTopics.add(input.topic());
+                    return true;
+                }
                 position = last == null ? position : last.progress().positions().getOrDefault(input.topic(), position);
                 cursor = reader.openCursor(input, position, scheduling::wake);
                 endOffset = new Request<>("find the end of " + input, scheduling, () -> log.getHighWatermark(input));

@@ -1,6 +1,7 @@
 package dev.attest.control;
 
 import dev.attest.log.PublishedOffset;
+import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.StoreException;
@@ -40,7 +41,10 @@ public record PublishedCommit(UUID changelogId, long generation, long sequence, 
         }
         try {
             WireReader reader = new WireReader(
-                    "offset metadata", Base64.getDecoder().decode(metadata.substring(PREFIX.length())), FORMAT_VERSION);
+                    "offset metadata",
+                    Base64.getDecoder()
+                            .decode(metadata.substring(PREFIX.length()).split(StageOffsets.METADATA_SEPARATOR, 2)[0]),
+                    FORMAT_VERSION);
             PublishedCommit commit = new PublishedCommit(
                     reader.readUuid(),
                     reader.readLong(),

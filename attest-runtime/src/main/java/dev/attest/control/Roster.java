@@ -41,7 +41,7 @@ public final class Roster {
     }
 
     /** Returns the distinct definitions of the members. */
-    List<Definition> listDefinitions() {
+    public List<Definition> listDefinitions() {
         return definitions;
     }
 

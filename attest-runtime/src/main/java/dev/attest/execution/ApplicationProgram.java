@@ -10,6 +10,8 @@ import dev.attest.program.ExecutionContext;
 import dev.attest.program.Program;
 import dev.attest.program.TaskAnswer;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
@@ -109,6 +111,14 @@ public final class ApplicationProgram implements Program {
     @Override
     public List<StoreDefinition> getStores() {
         return stores;
+    }
+
+    /** A task that has buffered a stage keeps doing so, because the order of its records depends on their headers. */
+    @Override
+    public List<StoreDefinition> listInternalStores(FeatureLevel level, InputProgress progress) {
+        boolean isOrdered = progress.attributes().containsKey(StreamClocks.ATTRIBUTE_NAME)
+                || (level.isAtLeast(FeatureLevel.LEVEL_3) && StageOrder.usesTime(application));
+        return isOrdered && StageOrder.isSupported(application) ? List.of(StageBuffer.DEFINITION) : List.of();
     }
 
     @Override

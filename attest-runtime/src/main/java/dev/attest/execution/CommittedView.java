@@ -58,7 +58,7 @@ final class CommittedView implements CommittedState {
     @Override
     public long getStreamTimeMs() {
         access.checkAccess();
-        return progress.streamTimeMs();
+        return time.getVisibleTimeMs();
     }
 
     @Override

@@ -6,6 +6,9 @@ import dev.attest.program.ExecutionContext;
 import java.util.Objects;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ final class Destination {
     private final TaskScope scope;
     private final int taskPartition;
     private final boolean isPartitionKept;
+    private final boolean isStage;
     private long brokerTimeMs;
 
     Destination(String topic, Partitioning partitioning, ExecutionContext context, int taskCount, TaskScope scope) {
@@ -28,6 +32,7 @@ final class Destination {
         this.topic = topic;
         partitionCount = scope.getOutputPartitionCounts().getCount(topic);
         this.scope = scope;
+        isStage = scope.findInputIndex(topic) >= 0;
         taskPartition = context.partition() % partitionCount;
         isPartitionKept = partitioning == Partitioning.SAME_AS_INPUT && partitionCount == taskCount;
     }
@@ -39,6 +44,12 @@ final class Destination {
 
     String getTopic() {
         return topic;
+    }
+
+    /** Returns {@code headers} and, for a stage that is buffered, the {@link StageOrigin} of the current call. */
+    Header[] completeHeaders(Headers headers) {
+        StageOrigin origin = isStage ? scope.findOrigin() : null;
+        return (origin == null ? headers : new RecordHeaders(headers).add(origin.encodeHeader())).toArray();
     }
 
     int selectPartition(byte @Nullable [] key) {

@@ -7,7 +7,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A key-value store whose keys have a {@link TimePrefix}, with its first entries cached. Finding the earliest entry
+ * A range of a key-value store whose keys sort by time, with its first entries cached. Finding the earliest entry
  * needs one scan per page of entries, and no scan passes the tombstones of entries that this execution has removed.
  */
 final class DueQueue implements KeyValueBuffer {
@@ -15,19 +15,23 @@ final class DueQueue implements KeyValueBuffer {
     private static final int MAX_CACHED_KEYS = 4 * PAGE_SIZE;
 
     private final KeyValueBuffer store;
+    private final byte @Nullable [] endKey;
     /** All keys below {@link #uncachedStart}. */
     private final TreeSet<byte[]> cachedKeys = new TreeSet<>(Arrays::compareUnsigned);
     /** Null if every key is cached. */
-    private byte @Nullable [] uncachedStart = Scans.FIRST_KEY;
+    private byte @Nullable [] uncachedStart;
 
-    DueQueue(KeyValueBuffer store) {
+    /** A null {@code endKey} is unbounded. */
+    DueQueue(KeyValueBuffer store, byte[] startKey, byte @Nullable [] endKey) {
+        this.endKey = endKey;
+        uncachedStart = startKey;
         this.store = store;
     }
 
     /** Returns the key with the earliest time, or null if the store is empty. */
     byte @Nullable [] peekKey() {
         if (cachedKeys.isEmpty() && uncachedStart != null) {
-            store.scan(uncachedStart, null, PAGE_SIZE, 0).forEach(entry -> cachedKeys.add(entry.getKey()));
+            store.scan(uncachedStart, endKey, PAGE_SIZE, 0).forEach(entry -> cachedKeys.add(entry.getKey()));
             uncachedStart = cachedKeys.size() < PAGE_SIZE ? null : Scans.getSuccessor(cachedKeys.last());
         }
         return cachedKeys.isEmpty() ? null : cachedKeys.first();

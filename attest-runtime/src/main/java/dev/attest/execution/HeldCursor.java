@@ -1,10 +1,11 @@
 package dev.attest.execution;
 
 import dev.attest.log.Cursor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The cursor of an input that has no start offset yet: an empty partition. */
-final class HeldCursor implements Cursor {
+/** A cursor that fetches nothing, such as that of an input without a start offset. */
+record HeldCursor(LongSupplier endOffset) implements Cursor {
     @Override
     public @Nullable Batch poll() {
         return null;
@@ -12,7 +13,7 @@ final class HeldCursor implements Cursor {
 
     @Override
     public long getEndOffset() {
-        return 0;
+        return endOffset.getAsLong();
     }
 
     @Override

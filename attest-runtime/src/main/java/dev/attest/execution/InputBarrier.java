@@ -1,11 +1,15 @@
 package dev.attest.execution;
 
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,10 +17,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes once a task has processed all input from before the barrier's creation, and all that any task repartitions to
- * it from such input. One round per repartition stage waits until all tasks have committed up to the current ends: first
+ * it from such input. Each round waits until all tasks have committed up to the current ends: first
  * those of the sources, then those of the stages ({@code journal/late-repartitioned-records.md}).
  */
 final class InputBarrier {
+    /** Waits until all tasks have processed the current records of {@code topics}, of the depths up to {@code depth}. */
+    record Round(List<String> topics, int depth) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(InputBarrier.class);
 
     /** The tasks of a worker ask at the same ticks, and so share their requests. */
@@ -24,30 +31,55 @@ final class InputBarrier {
 
     private static final long WARNING_INTERVAL_MS = 60_000;
 
-    private final List<String> sources;
-    private final List<String> stages;
+    private final List<Round> rounds;
+    private final Supplier<Map<TopicPartition, Long>> limits;
     private final List<InputQueue> queues;
     private final ExecutionContext context;
     private int roundIndex;
+    private String waitDescription = "event time waits for the records that are on their way to a repartition stage";
     private @Nullable Request<Map<TopicPartition, Long>> endOffsets;
-    private @Nullable Request<Map<TopicPartition, Long>> committedOffsets;
+    private @Nullable Request<Map<TopicPartition, PublishedOffset>> committedOffsets;
     private @Nullable List<Request<Long>> ownEndOffsets;
     private long nextPollMs = Long.MIN_VALUE;
     private long nextWarningMs;
 
-    InputBarrier(Topics topics, List<InputQueue> queues, ExecutionContext context) {
-        stages = topics.inputs().stream().filter(topics.outputs()::contains).toList();
-        sources = topics.inputs().stream()
-                .filter(topic -> !stages.contains(topic))
-                .toList();
+    /** {@code limits} gives offsets that replace higher ends. */
+    InputBarrier(
+            List<Round> rounds,
+            List<InputQueue> queues,
+            Supplier<Map<TopicPartition, Long>> limits,
+            ExecutionContext context) {
+        this.rounds = rounds;
+        this.limits = limits;
         this.queues = queues;
         this.context = context;
         nextWarningMs = context.clock().getMonotonicMs() + WARNING_INTERVAL_MS;
     }
 
+    /** Creates a barrier with one round per repartition stage. */
+    static InputBarrier createForAllInputs(Topics topics, List<InputQueue> queues, ExecutionContext context) {
+        List<String> stages =
+                topics.inputs().stream().filter(topics.outputs()::contains).toList();
+        List<String> sources = topics.inputs().stream()
+                .filter(topic -> !stages.contains(topic))
+                .toList();
+        List<Round> rounds = IntStream.range(0, stages.size())
+                .mapToObj(depth -> new Round(depth > 0 || sources.isEmpty() ? stages : sources, depth))
+                .toList();
+        return new InputBarrier(rounds, queues, Map::of, context);
+    }
+
+    boolean isInFirstRound() {
+        return roundIndex == 0;
+    }
+
+    String describeWait() {
+        return waitDescription;
+    }
+
     /** Returns whether the barrier has passed. */
     boolean poll() {
-        for (; roundIndex < stages.size(); roundIndex++) {
+        for (; roundIndex < rounds.size(); roundIndex++) {
             if (!pollRound()) {
                 return false;
             }
@@ -59,7 +91,8 @@ final class InputBarrier {
         }
         for (int index = 0; index < queues.size(); index++) {
             Request<Long> endOffset = ownEndOffsets.get(index);
-            if (!endOffset.poll() || !queues.get(index).hasReached(endOffset.getResult())) {
+            InputQueue queue = queues.get(index);
+            if (!endOffset.poll() || !queue.hasReached(limitOffset(queue.getPartition(), endOffset.getResult()))) {
                 return false;
             }
         }
@@ -67,28 +100,29 @@ final class InputBarrier {
     }
 
     private boolean pollRound() {
+        Round round = rounds.get(roundIndex);
         long nowMs = context.clock().getMonotonicMs();
         if (endOffsets == null) {
-            endOffsets = context.queries().requestEndOffsets(listRoundTopics());
+            endOffsets = context.queries().requestEndOffsets(round.topics());
         }
         if (committedOffsets == null && nowMs >= nextPollMs) {
-            committedOffsets = context.queries().requestCommittedOffsets(listRoundTopics());
+            committedOffsets = context.queries().requestCommittedOffsets(round.topics());
         }
         if (committedOffsets == null || !endOffsets.poll() || !committedOffsets.poll()) {
             return false;
         }
-        Map<TopicPartition, Long> committed = committedOffsets.getResult();
+        Map<TopicPartition, PublishedOffset> committed = committedOffsets.getResult();
         committedOffsets = null;
         for (Map.Entry<TopicPartition, Long> end : endOffsets.getResult().entrySet()) {
-            if (committed.getOrDefault(end.getKey(), 0L) < end.getValue()) {
+            PublishedOffset published = committed.get(end.getKey());
+            if ((published == null ? 0 : StageOffsets.getProcessedOffset(published, round.depth()))
+                    < limitOffset(end.getKey(), end.getValue())) {
+                waitDescription = "event time waits until the application's consumer group shows that " + end.getKey()
+                        + " is processed up to offset " + end.getValue();
                 nextPollMs = Clock.computeNextTickMs(nowMs, POLL_INTERVAL_MS);
                 if (nowMs >= nextWarningMs) {
                     nextWarningMs = nowMs + WARNING_INTERVAL_MS;
-                    LOGGER.warn(
-                            "Task {}: windows or timers wait until the application's consumer group reaches offset {} of {}",
-                            context.partition(),
-                            end.getValue(),
-                            end.getKey());
+                    LOGGER.warn("Task {}: {}", context.partition(), waitDescription);
                 }
                 return false;
             }
@@ -96,7 +130,7 @@ final class InputBarrier {
         return true;
     }
 
-    private List<String> listRoundTopics() {
-        return roundIndex > 0 || sources.isEmpty() ? stages : sources;
+    private long limitOffset(TopicPartition partition, long endOffset) {
+        return Math.min(endOffset, limits.get().getOrDefault(partition, endOffset));
     }
 }

@@ -12,6 +12,7 @@ final class InputChecks {
     private final InputQueue queue;
     private final boolean isUntimed;
     private final boolean isRepartitionStage;
+    private final int inputId;
     private final TaskTime time;
     private final LogQueries queries;
     private final CoveringRequest<Long> brokerTime;
@@ -35,6 +36,7 @@ final class InputChecks {
         this.time = time;
         isUntimed = binding.mode() == InputMode.UNTIMED;
         isRepartitionStage = isRepartitionStage(application, binding);
+        inputId = binding.mode() == InputMode.MERGED ? 0 : topic.hashCode();
         queries = context.queries();
         jumps = new TimeJumpCheck(time, queries, context.clock());
         brokerTime = new CoveringRequest<>(queue, "the brokers' clock", queries::requestBrokerTimeMs);
@@ -67,10 +69,10 @@ final class InputChecks {
         long timestampMs = queue.getFirstTimestampMs();
         if (isInvalid(timestampMs)) {
             time.beginRecordWithInvalidTimestamp(isUntimed, brokerTime.requireAnswer());
-        } else if (jumps.isDisputed(timestampMs)) {
-            brokerTime.discardAnswer();
-            throw jumps.createWait(timestampMs);
-        } else if (isUntimed) {
+            return;
+        }
+        checkJump(timestampMs);
+        if (isUntimed) {
             time.beginUntimedRecord(timestampMs);
         } else {
             time.beginTimedRecord(timestampMs);
@@ -84,6 +86,25 @@ final class InputChecks {
      */
     long getMergeTimeMs() {
         return isInvalid(queue.getFirstTimestampMs()) ? Long.MIN_VALUE : queue.getFirstTimestampMs();
+    }
+
+    /** Like {@link #getMergeTimeMs}, for a time that counts before the record is processed. */
+    long getUndisputedMergeTimeMs() {
+        long timeMs = getMergeTimeMs();
+        checkJump(timeMs);
+        return timeMs;
+    }
+
+    private void checkJump(long timestampMs) {
+        if (jumps.isDisputed(timestampMs)) {
+            brokerTime.discardAnswer();
+            throw jumps.createWait(timestampMs);
+        }
+    }
+
+    /** Returns a number that is equal for the inputs whose records have a defined order. */
+    int getInputId() {
+        return inputId;
     }
 
     private boolean isInvalid(long timestampMs) {

@@ -58,7 +58,30 @@ final class InputQueue implements Handover, AutoCloseable {
             handover = HandoverState.HELD;
             hasHandoverChanged = true;
         }
-        cursor = handover.equals(HandoverState.HELD) ? new HeldCursor() : openCursor();
+        cursor = handover.equals(HandoverState.HELD) ? new HeldCursor(() -> 0) : openCursor();
+    }
+
+    /** Creates a queue for records that were taken from {@code fetched} earlier. See {@link #setRecords}. */
+    InputQueue(InputQueue fetched) {
+        partition = fetched.partition;
+        context = fetched.context;
+        freshness = null;
+        isMerged = false;
+        handover = HandoverState.NONE;
+        batchStart = fetched.batchStart;
+        batchEnd = batchStart;
+        cursor = new HeldCursor(fetched::getEndOffset);
+    }
+
+    /** Replaces the content of a queue that fetches nothing. */
+    void setRecords(FetchedRecords buffered) {
+        records = buffered;
+        index = 0;
+        batchEnd = new InputPosition(buffered.getOffset(buffered.size() - 1) + 1, NO_EPOCH);
+    }
+
+    TopicPartition getPartition() {
+        return partition;
     }
 
     private Cursor openCursor() {

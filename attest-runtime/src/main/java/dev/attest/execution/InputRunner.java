@@ -7,6 +7,7 @@ import dev.attest.api.Processor;
 import dev.attest.api.SliceDeserializer;
 import dev.attest.api.TransientException;
 import dev.attest.log.FetchedRecords;
+import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.FailurePolicy.Outcome;
 import dev.attest.program.FailurePolicy.Removal;
@@ -67,6 +68,22 @@ final class InputRunner<K, V> {
         this.checks = checks;
         this.scope = scope;
         this.deadLetters = deadLetters;
+    }
+
+    /** Returns a runner of the same input for the records of a {@link StageBuffer}. */
+    InputRunner<K, V> createBufferedRunner(Application application, ExecutionContext context) {
+        InputQueue buffered = new InputQueue(queue);
+        var bufferedChecks =
+                new InputChecks(application, binding, topic, buffered, scope.getTime(), context, scope.getTaskCount());
+        return new InputRunner<>(binding, topic, buffered, bufferedChecks, scope, deadLetters);
+    }
+
+    Application.InputBinding<K, V> getBinding() {
+        return binding;
+    }
+
+    boolean isDeclaredBefore(InputRunner<?, ?> other) {
+        return scope.findInputIndex(topic) < scope.findInputIndex(other.topic);
     }
 
     String getTopic() {
@@ -236,6 +253,9 @@ final class InputRunner<K, V> {
     private InputRecord<K, V> deserializeRecord(
             FetchedRecords records, int index, Deserializer<K> keys, Deserializer<V> values) {
         Headers headers = records.readHeaders(index);
+        if (checks.isRepartitionStage()) {
+            headers.remove(StageOrigin.HEADER_KEY);
+        }
         byte[] key = records.copyKey(index);
         return new InputRecord<>(
                 topic,

@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.api.InputMode;
 import dev.attest.runtime.Stall;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ final class MergeGroup {
     private @Nullable PendingAnswerException wait;
     private long waitStartMs;
 
-    private MergeGroup(List<InputRunner<?, ?>> inputs, List<InputRunner<?, ?>> allInputs) {
+    MergeGroup(List<InputRunner<?, ?>> inputs, List<InputRunner<?, ?>> allInputs) {
         this.inputs = inputs.toArray(InputRunner<?, ?>[]::new);
         List<PriorityGate> allGates = new ArrayList<>();
         for (InputRunner<?, ?> priority : allInputs) {
@@ -40,6 +41,10 @@ final class MergeGroup {
                 .filter(input -> input.getMode() != InputMode.MERGED)
                 .forEach(input -> groups.add(new MergeGroup(List.of(input), inputs)));
         return groups;
+    }
+
+    List<InputRunner<?, ?>> listInputs() {
+        return Arrays.asList(inputs);
     }
 
     /** Returns the input whose first record is next, or null if there is none or an earlier one may be unfetched. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,19 +33,28 @@ final class Scheduler {
 
     /** @param timestampOffsetMs what is added to an entry's due time to give the timestamp of its outputs */
     private record Schedule(
-            String storeName, KeySource queue, LongSupplier timeMs, long timestampOffsetMs, Action action) {}
+            String storeName,
+            KeySource queue,
+            IntSupplier depth,
+            LongSupplier timeMs,
+            long timestampOffsetMs,
+            Action action) {}
+
+    private record HandlerQueue(DueQueue entries, StreamClocks.HandlerClock clock) {}
 
     private final TaskScope scope;
+    private final StreamClocks clocks;
     private final List<Schedule> schedules = new ArrayList<>();
     private final List<Supplier<Schedule>> factories = new ArrayList<>();
 
-    private final List<DueQueue> handlerQueues = new ArrayList<>();
+    private final List<HandlerQueue> handlerQueues = new ArrayList<>();
     private @Nullable Schedule currentSchedule;
     private byte @Nullable [] currentKey;
 
     /** Opens the queues. */
     Scheduler(Application application, TaskScope scope) {
         this.scope = scope;
+        clocks = scope.getTime().getClocks();
         // A factory can look up any store, so all queues are opened first.
         for (StoreSpec store : application.stores()) {
             if (store instanceof KeyValueSpec<?, ?> spec && spec.timeToLive() != null) {
@@ -90,11 +100,13 @@ final class Scheduler {
         return runNextDue();
     }
 
-    /** Returns the time of the first timer or window, or {@link Long#MAX_VALUE}. */
+    /** Returns the time of the first timer or window of the depths up to the current one, or {@link Long#MAX_VALUE}. */
     long findNextHandlerTimeMs() {
         long timeMs = Long.MAX_VALUE;
-        for (DueQueue queue : handlerQueues) {
-            byte[] key = queue.peekKey();
+        for (HandlerQueue queue : handlerQueues) {
+            byte[] key = queue.clock().getHandlerDepth() > clocks.getDepth()
+                    ? null
+                    : queue.entries().peekKey();
             timeMs = key == null ? timeMs : Math.min(timeMs, TimePrefix.getTimeMs(key));
         }
         return timeMs;
@@ -102,6 +114,7 @@ final class Scheduler {
 
     private void runAction(Schedule schedule, byte[] queueKey) {
         long dueMs = TimePrefix.getTimeMs(queueKey);
+        clocks.setDepth(schedule.depth().getAsInt());
         RecordTransaction transaction = scope.getTransaction();
         scope.getOutputs().setDefaults(dueMs + schedule.timestampOffsetMs(), null);
         transaction.begin();
@@ -165,15 +178,19 @@ final class Scheduler {
             return new Schedule(
                     StoreLayout.getExpiryIndexName(spec),
                     first::get,
-                    () -> purge.isScheduledTooLate(first.get(), time.getTimeMs()) ? Long.MAX_VALUE : time.getTimeMs(),
+                    clocks::getMaxDepth,
+                    () -> purge.isScheduledTooLate(first.get(), time.getPurgeTimeMs())
+                            ? Long.MAX_VALUE
+                            : time.getPurgeTimeMs(),
                     0,
-                    cursor -> purge.runStep(cursor, time.getTimeMs()));
+                    cursor -> purge.runStep(cursor, time.getPurgeTimeMs()));
         };
     }
 
     private <K> Supplier<Schedule> prepareTimers(Application.TimerBinding<K> binding) {
         DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
-        handlerQueues.add(queue);
+        StreamClocks.HandlerClock clock = clocks.getHandlerClock(binding.spec().name());
+        handlerQueues.add(new HandlerQueue(queue, clock));
         String subject = "handler of timers " + binding.spec().name();
         return () -> {
             TypedTimers<K> timers = scope.getStores().openTimers(binding.spec());
@@ -181,7 +198,8 @@ final class Scheduler {
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     queue::peekKey,
-                    scope.getTime()::getStreamTimeMs,
+                    clock::getHandlerDepth,
+                    clock::getHandlerTimeMs,
                     0,
                     key -> timers.fireTimer(key, handler));
         };
@@ -189,7 +207,8 @@ final class Scheduler {
 
     private <K, V> Supplier<Schedule> prepareWindows(Application.WindowBinding<K, V> binding) {
         DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
-        handlerQueues.add(queue);
+        StreamClocks.HandlerClock clock = clocks.getHandlerClock(binding.spec().name());
+        handlerQueues.add(new HandlerQueue(queue, clock));
         String subject = "handler of windows " + binding.spec().name();
         long timestampOffsetMs = -binding.spec().grace().toMillis() - 1;
         return () -> {
@@ -198,7 +217,8 @@ final class Scheduler {
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     queue::peekKey,
-                    scope.getTime()::getStreamTimeMs,
+                    clock::getHandlerDepth,
+                    clock::getHandlerTimeMs,
                     timestampOffsetMs,
                     key -> windows.closeWindow(key, handler));
         };

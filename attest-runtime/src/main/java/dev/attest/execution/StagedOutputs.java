@@ -67,7 +67,7 @@ final class StagedOutputs extends RecordTransaction.Participant {
             byte @Nullable [] value,
             long timestampMs,
             Headers headers) {
-        Header[] headerArray = headers.toArray();
+        Header[] headerArray = destination.completeHeaders(headers);
         long contentBytes = PackedRecords.computeContentBytes(key, value, headerArray);
         destination.checkRecord(key, contentBytes);
         destination.checkTimestamp(timestampMs);

@@ -47,6 +47,14 @@ final class TaskExecution implements Execution {
     private final LogQueries queries;
     private final @Nullable IdleTime idleTime;
     private final @Nullable StageTime stageTime;
+    private final @Nullable StageOrder stageOrder;
+
+    /** The {@link #inputs}, and then the runners of buffered records. */
+    private final List<InputRunner<?, ?>> runners = new ArrayList<>();
+
+    /** The records that the latest {@link #processInput} has processed under a {@link StageOrder}. */
+    private final List<RecordId> recentRecords = new ArrayList<>();
+
     private @Nullable Scheduler scheduler;
 
     private InputProgress drainedProgress;
@@ -67,13 +75,14 @@ final class TaskExecution implements Execution {
                 : new DeadLetters(
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
         SortedMap<String, TableReload> reloadsByStore = new TreeMap<>();
+        boolean isOrdered = definitions.contains(StageBuffer.DEFINITION);
         int mergedCount = 0;
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             mergedCount += binding.mode() == InputMode.MERGED ? 1 : 0;
         }
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             String topic = binding.topic().resolveName(topics.applicationId());
-            boolean isMerged = binding.mode() == InputMode.MERGED && mergedCount > 1;
+            boolean isMerged = isOrdered || (binding.mode() == InputMode.MERGED && mergedCount > 1);
             InputQueue queue =
                     new InputQueue(topic, binding.isTable(), binding.mode() == InputMode.HELD, isMerged, context);
             scope.addHandover(topic, queue);
@@ -90,16 +99,19 @@ final class TaskExecution implements Execution {
         }
         reloads.addAll(reloadsByStore.values());
         reloads.removeIf(TableReload::isComplete);
-        groups = MergeGroup.createGroups(inputs);
+        stageOrder = isOrdered ? new StageOrder(application, inputs, scope, context) : null;
+        groups = stageOrder == null ? MergeGroup.createGroups(inputs) : stageOrder.listGroups();
+        runners.addAll(inputs);
+        runners.addAll(stageOrder == null ? List.of() : stageOrder.listBufferedRunners());
         List<InputQueue> queues = inputs.stream().map(InputRunner::getQueue).toList();
-        stageTime = StageTime.isApplicable(application, scope.getTaskCount())
-                ? new StageTime(scope.getTime(), () -> new InputBarrier(topics, queues, context))
+        stageTime = !isOrdered && StageTime.isApplicable(application, scope.getTaskCount())
+                ? new StageTime(scope.getTime(), () -> InputBarrier.createForAllInputs(topics, queues, context))
                 : null;
         idleTime = application.maxIdleDelay() == null
                 ? null
                 : new IdleTime(
                         application.maxIdleDelay(),
-                        () -> new InputBarrier(topics, queues, context),
+                        () -> InputBarrier.createForAllInputs(topics, queues, context),
                         context.queries(),
                         clock);
         // Starts the first reading of the brokers' clock together with the first fetch.
@@ -122,9 +134,10 @@ final class TaskExecution implements Execution {
             }
             StatePartitionCheck partitionCheck = scope.findPartitionCheck();
             boolean hasWorked = partitionCheck != null && partitionCheck.scanSlice();
-            for (InputRunner<?, ?> input : inputs) {
+            for (InputRunner<?, ?> input : runners) {
                 input.getChecks().resetTimestampLimit();
             }
+            recentRecords.clear();
             if (stageTime != null) {
                 idleTargetMs = Math.max(idleTargetMs, stageTime.pollTimeMs());
             }
@@ -154,6 +167,9 @@ final class TaskExecution implements Execution {
         if (!record.isInputRecord()) {
             return scheduler != null && scheduler.hasPassed(record);
         }
+        if (stageOrder != null && stageOrder.mayBeBuffered(record)) {
+            return recentRecords.contains(record);
+        }
         return inputs.stream()
                 .anyMatch(input -> input.getTopic().equals(record.source())
                         && input.getQueue().getPosition().offset() > record.position());
@@ -165,7 +181,7 @@ final class TaskExecution implements Execution {
         if (auxiliary != null) {
             return auxiliary;
         }
-        return inputs.stream()
+        return runners.stream()
                 .map(InputRunner::findCurrentRecord)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -201,7 +217,7 @@ final class TaskExecution implements Execution {
             }
             longest = selectLonger(longest, wait);
         }
-        return longest;
+        return longest == null && stageOrder != null ? stageOrder.findStall() : longest;
     }
 
     @Override
@@ -244,7 +260,7 @@ final class TaskExecution implements Execution {
 
     @Override
     public long getInputLag() {
-        long lag = 0;
+        long lag = stageOrder == null ? 0 : stageOrder.getLag();
         for (InputRunner<?, ?> input : inputs) {
             lag += input.getQueue().getLag();
         }
@@ -287,10 +303,14 @@ final class TaskExecution implements Execution {
             timeMs = queries.getWorkerTimeMs(clock)
                     - Objects.requireNonNull(application.maxIdleDelay()).toMillis();
         }
-        if (timeMs <= scope.getTime().getStreamTimeMs()) {
+        if (timeMs <= (stageOrder == null ? scope.getTime().getStreamTimeMs() : stageOrder.findLatestTimeMs())) {
             return false;
         }
-        idleTargetMs = timeMs;
+        if (stageOrder == null) {
+            idleTargetMs = timeMs;
+        } else {
+            stageOrder.setIdleTimeMs(timeMs);
+        }
         return true;
     }
 
@@ -330,7 +350,11 @@ final class TaskExecution implements Execution {
                 dueWork.advanceTime(idleTargetMs);
                 return 1;
             }
-            return processNextRecord(group, dueWork);
+            if (stageOrder != null) {
+                return stageOrder.runStep(group, dueWork, input -> processRecord(input, dueWork));
+            }
+            InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain() ? null : group.selectInput();
+            return input == null ? 0 : processRecord(input, dueWork);
         } catch (PendingAnswerException e) {
             group.beginWait(e, clock.getMonotonicMs());
             return 0;
@@ -339,13 +363,10 @@ final class TaskExecution implements Execution {
         }
     }
 
-    /** Processes the group's next record, or first what its timestamp makes due. Returns the units of work done. */
-    private long processNextRecord(MergeGroup group, Scheduler dueWork) {
-        InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain() ? null : group.selectInput();
-        if (input == null) {
-            return 0;
-        }
+    /** Processes the input's first record, or first what its timestamp makes due. Returns the units of work done. */
+    private long processRecord(InputRunner<?, ?> input, Scheduler dueWork) {
         InputQueue queue = input.getQueue();
+        long offset = queue.getFirstOffset();
 
         int valueBytes = queue.getRecords().getValueLength(queue.getFirstIndex());
         long previousTimeMs = scope.getTime().getStreamTimeMs();
@@ -375,6 +396,13 @@ final class TaskExecution implements Execution {
         scope.getTime().completeRecord();
         processedCount++;
         scope.setRemovalApplied(isRemoved);
+        if (stageOrder != null) {
+            recentRecords.add(new RecordId(input.getTopic(), scope.getPartition(), offset));
+        }
+        return computeUnits(valueBytes);
+    }
+
+    static long computeUnits(int valueBytes) {
         return 1L + valueBytes / VALUE_BYTES_PER_UNIT;
     }
 
@@ -390,7 +418,10 @@ final class TaskExecution implements Execution {
         }
         SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
         scope.prepareSeal(attributes);
-        inputs.forEach(input -> input.getChecks().saveAttributes(attributes));
+        if (stageOrder != null) {
+            stageOrder.saveAttributes(attributes);
+        }
+        runners.forEach(input -> input.getChecks().saveAttributes(attributes));
         inputs.forEach(input -> input.getQueue().saveAttributes(attributes));
         return new InputProgress(
                 Collections.unmodifiableSortedMap(positions),

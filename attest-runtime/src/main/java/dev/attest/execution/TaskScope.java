@@ -27,10 +27,12 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,8 @@ final class TaskScope implements TaskContext {
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final Map<String, Handover> handoversByTopic = new HashMap<>();
+    private final Set<String> storeNamesOfDepth0 = new HashSet<>();
+    private final List<String> inputTopics;
     private final TypedStores stores;
     private final TaskTime time;
     private final OutputPartitionCounts outputPartitionCounts;
@@ -63,6 +67,7 @@ final class TaskScope implements TaskContext {
         this.application = application;
         this.context = context;
         applicationId = topics.applicationId();
+        inputTopics = topics.inputs();
         auxiliaryId = new RecordId("call:factory-or-reject-or-priority", context.partition(), 0);
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress(), transaction);
@@ -129,6 +134,9 @@ final class TaskScope implements TaskContext {
 
     @Override
     public <K, V> KeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec) {
+        if (time.getClocks().getDepth() == 0) {
+            storeNamesOfDepth0.add(spec.name());
+        }
         return stores.openKeyValueStore(spec);
     }
 
@@ -193,6 +201,26 @@ final class TaskScope implements TaskContext {
         currentInput = null;
         answeredWait = null;
         time.endRecord();
+    }
+
+    /** Returns the key-value stores that calls of {@linkplain StreamClocks depth} 0 have looked up. */
+    Set<String> getStoreNamesOfDepth0() {
+        return storeNamesOfDepth0;
+    }
+
+    /** Returns the index of {@code topic} among the declared inputs, or -1. */
+    int findInputIndex(String topic) {
+        return inputTopics.indexOf(topic);
+    }
+
+    /** Returns the origin of the current call's records, or null without a {@link StageOrder}. */
+    @Nullable
+    StageOrigin findOrigin() {
+        StreamClocks clocks = time.getClocks();
+        return clocks.getMaxDepth() == 0
+                ? null
+                : StageOrigin.create(
+                        clocks.getDepth() + 1, getPartition(), currentInput == null ? 0 : currentInput.getInputId());
     }
 
     boolean isRecordRepartitioned() {
@@ -289,7 +317,7 @@ final class TaskScope implements TaskContext {
 
     /** Routes all writes to the store {@code name} through a new queue. Must precede every other use of that store. */
     DueQueue openQueue(String name) {
-        DueQueue queue = new DueQueue(context.state().getKeyValueStore(name));
+        DueQueue queue = new DueQueue(context.state().getKeyValueStore(name), Scans.FIRST_KEY, null);
         entriesByName.put(name, new PendingEntries(queue, transaction));
         return queue;
     }

@@ -19,7 +19,7 @@ public final class TaskTime {
 
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
     private final @Nullable RecordTransaction transaction;
-    private long streamTimeMs;
+    private final StreamClocks clocks;
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
@@ -36,7 +36,7 @@ public final class TaskTime {
     /** {@code transaction} is null for a read of committed state, which has no time of its own. */
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
         this.transaction = transaction;
-        streamTimeMs = progress.streamTimeMs();
+        clocks = new StreamClocks(progress.streamTimeMs());
         String pending = progress.attributes().getOrDefault(PENDING_ATTRIBUTE_NAME, "");
         if (pending.startsWith(PENDING_VALUE_PREFIX)) {
             pendingTimeMs = Long.parseLong(pending.substring(PENDING_VALUE_PREFIX.length()));
@@ -54,13 +54,24 @@ public final class TaskTime {
         ownTimeCheck = check;
     }
 
+    StreamClocks getClocks() {
+        return clocks;
+    }
+
+    /** Gives each depth of a {@link StageOrder} its own stream time. */
+    void addDepths(int maxDepth, InputProgress progress) {
+        clocks.addDepths(maxDepth, progress);
+        pendingTimeMs = 0;
+    }
+
+    /** Returns the stream time of the current depth. */
     long getStreamTimeMs() {
-        return streamTimeMs;
+        return clocks.getTimeMs(clocks.getDepth());
     }
 
     /** Returns the largest valid timestamp that has advanced any time of this task, or 0. */
     long getLatestTimeMs() {
-        long timeMs = Math.max(streamTimeMs, pendingTimeMs);
+        long timeMs = Math.max(clocks.getTimeMs(0), pendingTimeMs);
         for (StoreTime store : storeTimes.values()) {
             timeMs = Math.max(timeMs, store.ownTimeMs);
         }
@@ -68,7 +79,7 @@ public final class TaskTime {
     }
 
     void setStreamTimeMs(long timeMs) {
-        streamTimeMs = timeMs;
+        clocks.setTimeMs(timeMs);
     }
 
     long getWriteTimeMs() {
@@ -86,14 +97,14 @@ public final class TaskTime {
 
     /** Returns the stream time as user code sees it. */
     long getVisibleTimeMs() {
-        return Math.max(streamTimeMs, minVisibleTimeMs);
+        return Math.max(getStreamTimeMs(), minVisibleTimeMs);
     }
 
     void beginTimedRecord(long timestampMs) {
         if (isDeferred) {
             minVisibleTimeMs = Math.max(pendingTimeMs, timestampMs);
         } else {
-            streamTimeMs = Math.max(streamTimeMs, Math.max(pendingTimeMs, timestampMs));
+            clocks.setTimeMs(Math.max(getStreamTimeMs(), Math.max(pendingTimeMs, timestampMs)));
         }
     }
 
@@ -119,6 +130,7 @@ public final class TaskTime {
     }
 
     void endRecord() {
+        clocks.setDepth(clocks.getMaxDepth());
         isRecordUntimed = false;
         minWriteTimeMs = 0;
         minVisibleTimeMs = 0;
@@ -129,8 +141,10 @@ public final class TaskTime {
     }
 
     void saveAttributes(Map<String, String> attributes) {
-        if (pendingTimeMs > streamTimeMs) {
-            attributes.put(PENDING_ATTRIBUTE_NAME, PENDING_VALUE_PREFIX + pendingTimeMs);
+        clocks.saveAttribute(attributes);
+        long latestMs = Math.max(pendingTimeMs, clocks.getTimeMs(0));
+        if (latestMs > getStreamTimeMs()) {
+            attributes.put(PENDING_ATTRIBUTE_NAME, PENDING_VALUE_PREFIX + latestMs);
         } else {
             attributes.remove(PENDING_ATTRIBUTE_NAME);
         }
@@ -156,6 +170,11 @@ public final class TaskTime {
 
         long getTimeMs() {
             return isOwn() ? ownTimeMs : getVisibleTimeMs();
+        }
+
+        /** Returns the time by which an expired entry is invisible at every depth. */
+        long getPurgeTimeMs() {
+            return isOwn() ? ownTimeMs : clocks.getTimeMs(clocks.getMaxDepth());
         }
 
         /** Returns the time from which a new entry's window or time to live counts. */

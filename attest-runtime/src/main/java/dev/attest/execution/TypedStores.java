@@ -62,7 +62,10 @@ final class TypedStores {
     }
 
     <K> TypedTimers<K> openTimers(TimerSpec<K> spec) {
-        return new TypedTimers<>(getEntries(StoreLayout.getName(spec)), bind(spec, spec.keySerde()));
+        return new TypedTimers<>(
+                getEntries(StoreLayout.getName(spec)),
+                bind(spec, spec.keySerde()),
+                time.getClocks().getHandlerClock(spec.name()));
     }
 
     <K, V> TypedWindowStore<K, V> openWindowStore(WindowSpec<K, V> spec) {
@@ -71,7 +74,7 @@ final class TypedStores {
                 bind(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 spec,
-                time::getStreamTimeMs);
+                time.getClocks().getHandlerClock(spec.name()));
     }
 
     <T> StoreCodec<T> bind(StoreSpec spec, Serde<T> serde) {

@@ -6,7 +6,6 @@ import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowStore;
 import dev.attest.store.KeyValueBuffer;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -19,29 +18,30 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
     private final long sizeMs;
     private final long advanceMs;
     private final long graceMs;
-    private final LongSupplier streamTimeMs;
+    private final StreamClocks.HandlerClock clock;
 
     TypedWindowStore(
             KeyValueBuffer queue,
             StoreCodec<K> keys,
             StoreCodec<V> values,
             WindowSpec<K, V> spec,
-            LongSupplier streamTimeMs) {
+            StreamClocks.HandlerClock clock) {
         this.queue = queue;
         this.keys = keys;
         this.values = values;
         sizeMs = spec.size().toMillis();
         advanceMs = spec.advance().toMillis();
         graceMs = spec.grace().toMillis();
-        this.streamTimeMs = streamTimeMs;
+        this.clock = clock;
     }
 
     @Override
     public boolean update(K key, long timestampMs, Supplier<V> initialValue, UnaryOperator<V> updater) {
         byte[] keyBytes = keys.encode(key);
+        clock.beginWrite();
         boolean isUpdated = false;
         for (long startMs = timestampMs - Math.floorMod(timestampMs, advanceMs);
-                startMs >= 0 && startMs > timestampMs - sizeMs && getCloseMs(startMs) > streamTimeMs.getAsLong();
+                startMs >= 0 && startMs > timestampMs - sizeMs && getCloseMs(startMs) > clock.getHandlerTimeMs();
                 startMs -= advanceMs) {
             byte[] queueKey = TimePrefix.prepend(getCloseMs(startMs), keyBytes);
             V value = readValue(queueKey);
@@ -59,6 +59,7 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
     /** Removes a due window and passes it to {@code handler}. */
     void closeWindow(byte[] queueKey, WindowHandler<K, V> handler) throws Exception {
         V value = Objects.requireNonNull(readValue(queueKey));
+        clock.beginWrite();
         queue.delete(queueKey);
         long endMs = TimePrefix.getTimeMs(queueKey) - graceMs;
         handler.onClose(keys.decode(TimePrefix.getPayload(queueKey)), new Window(endMs - sizeMs, endMs), value);

@@ -40,6 +40,7 @@ public final class WorkerHealth {
             if (stall != null
                     && stall.cause() != Stall.Cause.BACKLOG
                     && stall.cause() != Stall.Cause.HANDOVER
+                    && stall.cause() != Stall.Cause.STAGE_PENDING
                     // A rolling upgrade that waits for readiness would never reach the level.
                     && stall.cause() != Stall.Cause.UPGRADE_PENDING
                     && (stall.durationMs() > progressTimeoutMs || isUnready(copy))) {

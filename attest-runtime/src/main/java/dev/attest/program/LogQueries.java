@@ -2,6 +2,7 @@ package dev.attest.program;
 
 import dev.attest.api.Partitioner;
 import dev.attest.log.LogDescription;
+import dev.attest.log.PublishedOffset;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import java.util.List;
@@ -52,7 +53,12 @@ public interface LogQueries {
     Request<Map<TopicPartition, Long>> requestEndOffsets(List<String> inputs);
 
     /** Gives positions in {@code inputs} that the tasks have committed. They can be old, and some can be missing. */
-    Request<Map<TopicPartition, Long>> requestCommittedOffsets(List<String> inputs);
+    Request<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets(List<String> inputs);
+
+    /** Like {@link #requestEndOffsets}, but all tasks of a worker that {@link #isDraining} get the same answer. */
+    default Request<Map<TopicPartition, Long>> requestDrainOffsets(List<String> inputs) {
+        return requestEndOffsets(inputs);
+    }
 
     /** Once this succeeds, no query skips the task {@code partition} because it has reported {@code hash}. */
     Request<Boolean> revokePartitioner(int partition, Partitioner hash);

@@ -3,6 +3,8 @@ package dev.attest.program;
 import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
@@ -19,7 +21,10 @@ public interface Program {
     /** Returns the outputs in which a task writes only to its own partition, if they have one partition per task. */
     List<String> listPartitionPreservingOutputs();
 
-    /** Returns this program with {@code stores}, which differ from its own at most in their windows. */
+    /** Returns the {@linkplain StoreDefinition#isInternal internal} stores that a task needs after {@code progress}. */
+    List<StoreDefinition> listInternalStores(FeatureLevel level, InputProgress progress);
+
+    /** Returns this program with {@code stores}: its own, with any windows, and its internal ones. */
     Program withStores(List<StoreDefinition> stores);
 
     /** Returns this program without its dead-letter topic, unless that is among {@code names}. */

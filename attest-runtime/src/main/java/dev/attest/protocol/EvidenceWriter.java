@@ -9,6 +9,7 @@ import dev.attest.control.PublishedCommit;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
+import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import java.util.HashMap;
@@ -93,7 +94,9 @@ public final class EvidenceWriter {
                 .positions()
                 .forEach((topic, position) -> offsets.put(
                         new TopicPartition(topic, changelog.partition()),
-                        new PublishedOffset(position.offset(), metadata)));
+                        new PublishedOffset(
+                                position.offset(),
+                                metadata + StageOffsets.formatMetadataSuffix(commit.progress(), topic))));
         return offsets;
     }
 }

@@ -10,6 +10,7 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class VerifiedState {
     private final long logStart;
     private final LogDescription description;
     private final EvidenceWriter evidenceWriter;
+    private final List<StoreDefinition> definitions;
     private @Nullable WriteBuffer buffer;
 
     /**
@@ -48,6 +50,7 @@ public final class VerifiedState {
                     + last.header().rebuildStart().sequence() + ", where a rebuild starts");
         }
 
+        this.definitions = definitions;
         this.logStart = logStart;
         this.description = description;
         evidence.checkResult();
@@ -78,11 +81,14 @@ public final class VerifiedState {
         return description;
     }
 
-    /** Returns the buffer for the task's writes, once. */
-    public WriteBuffer takeBuffer() {
+    /** Returns the buffer for the task's writes, once. It also has {@code internalStores}. */
+    public WriteBuffer takeBuffer(List<StoreDefinition> internalStores) {
         WriteBuffer taken = Objects.requireNonNull(buffer, "a VerifiedState can be used once");
         buffer = null;
-        return taken;
+        return internalStores.isEmpty()
+                ? taken
+                : store.openWriteBuffer(Stream.concat(definitions.stream(), internalStores.stream())
+                        .toList());
     }
 
     /** Applies a commit of this claim's session. */

@@ -85,6 +85,7 @@ final class ControlRestoration {
                 if (!commit.record().listStores().isEmpty()) {
                     stores.clear();
                     stores.addAll(commit.record().listStores());
+                    stores.removeIf(StoreDefinition::isInternal);
                 }
             });
         }

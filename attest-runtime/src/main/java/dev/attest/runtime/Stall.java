@@ -52,7 +52,8 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         HANDOVER(20, false),
         PARTITIONER_PENDING(21, false),
         UPGRADE_PENDING(25, false),
-        CLOCK_DISAGREEMENT(27, false);
+        CLOCK_DISAGREEMENT(27, false),
+        STAGE_PENDING(31, false);
 
         private final int code;
         private final boolean canBeLocal;

@@ -25,8 +25,10 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,9 @@ final class ActiveTask implements Participant {
     private final TaskHost host;
     private final Agreement agreement;
     private final WorkerContext context;
+    private final List<StoreDefinition> internalStores;
+    private FeatureLevel level;
+    private boolean lacksInternalStore;
     private @Nullable StoreException storeFailure;
     private @Nullable LostTail lostTail;
     private boolean isAbandoned;
@@ -103,7 +109,9 @@ final class ActiveTask implements Participant {
                         topic -> agreement.isInputAddedAfter(topic, last.header()));
         controlAttributes = new ControlAttributes(agreement);
 
-        buffer = AgreedStores.mapNames(state.takeBuffer(), agreement);
+        level = context.ownership().control().getFeatureLevel();
+        internalStores = context.program().listInternalStores(level, progress);
+        buffer = AgreedStores.mapNames(state.takeBuffer(internalStores), agreement);
         buffer.setSweepBudget(host.getCommitCycle().getSweepBudget());
 
         Changelog source =
@@ -118,7 +126,8 @@ final class ActiveTask implements Participant {
                 .retainDeadLetterTopic(agreement.getDefinition().topics().keySet());
         inputIds = InputTopicIds.getIds(program.getTopics().inputs(), progress, state.getDescription());
         execution = program.withStores(
-                        List.copyOf(agreement.getDefinition().stores().values()))
+                        Stream.concat(agreement.getDefinition().stores().values().stream(), internalStores.stream())
+                                .toList())
                 .startExecution(new ExecutionContext(
                         changelog.partition(),
                         buffer,
@@ -221,9 +230,15 @@ final class ActiveTask implements Participant {
         }
     }
 
-    /** Returns whether the changelog seems truncated and cannot be repaired. Only a new barrier can prove it. */
+    /** Returns whether the changelog seems truncated and cannot be repaired, which only a new barrier can prove, or a new feature level adds a store. */
     boolean needsVerification() {
-        return repair.isActive() && !repair.canWriteSnapshot();
+        FeatureLevel latest = context.ownership().control().getFeatureLevel();
+        if (latest != level) {
+            level = latest;
+            lacksInternalStore =
+                    !internalStores.containsAll(context.program().listInternalStores(level, InputProgress.INITIAL));
+        }
+        return lacksInternalStore || (repair.isActive() && !repair.canWriteSnapshot());
     }
 
     private boolean processSlice() {

@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.log.Log;
+import dev.attest.log.PublishedOffset;
 import dev.attest.runtime.SharedCall;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,14 +9,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** The offsets of all tasks in some inputs. The tasks of a worker share concurrent calls. Thread-safe. */
 final class InputOffsets {
     private final Log log;
     private final List<TopicPartition> partitions;
     private final SharedCall<Map<TopicPartition, Long>> endOffsets = new SharedCall<>(this::fetchEndOffsets);
-    private final SharedCall<Map<TopicPartition, Long>> committedOffsets =
+    private final SharedCall<Map<TopicPartition, PublishedOffset>> committedOffsets =
             new SharedCall<>(this::fetchCommittedOffsets);
+    private @Nullable CompletableFuture<Map<TopicPartition, Long>> drainOffsets;
 
     InputOffsets(Log log, List<String> inputs, int taskCount) {
         this.log = log;
@@ -28,7 +31,15 @@ final class InputOffsets {
         return endOffsets.requestResult();
     }
 
-    CompletableFuture<Map<TopicPartition, Long>> requestCommittedOffsets() {
+    /** Gives the end offsets of the first call that succeeds. */
+    synchronized CompletableFuture<Map<TopicPartition, Long>> requestDrainOffsets() {
+        if (drainOffsets == null || drainOffsets.isCompletedExceptionally()) {
+            drainOffsets = fetchEndOffsets();
+        }
+        return drainOffsets.copy();
+    }
+
+    CompletableFuture<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets() {
         return committedOffsets.requestResult();
     }
 
@@ -45,11 +56,7 @@ final class InputOffsets {
                 });
     }
 
-    private CompletableFuture<Map<TopicPartition, Long>> fetchCommittedOffsets() {
-        return log.fetchPublishedOffsets(partitions).thenApply(published -> {
-            Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
-            published.forEach((partition, offset) -> offsets.put(partition, offset.offset()));
-            return offsets;
-        });
+    private CompletableFuture<Map<TopicPartition, PublishedOffset>> fetchCommittedOffsets() {
+        return log.fetchPublishedOffsets(partitions);
     }
 }

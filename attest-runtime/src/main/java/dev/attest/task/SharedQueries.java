@@ -8,6 +8,7 @@ import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.membership.MajorityClock;
 import dev.attest.program.LogQueries;
@@ -125,7 +126,12 @@ public final class SharedQueries {
             }
 
             @Override
-            public Request<Map<TopicPartition, Long>> requestCommittedOffsets(List<String> inputs) {
+            public Request<Map<TopicPartition, Long>> requestDrainOffsets(List<String> inputs) {
+                return new Request<>("find the ends of " + inputs, host, getInputOffsets(inputs)::requestDrainOffsets);
+            }
+
+            @Override
+            public Request<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets(List<String> inputs) {
                 return new Request<>(
                         "read the consumer group's offsets", host, getInputOffsets(inputs)::requestCommittedOffsets);
             }

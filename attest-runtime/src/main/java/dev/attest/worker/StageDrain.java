@@ -1,8 +1,10 @@
 package dev.attest.worker;
 
 import dev.attest.changelog.UnreadInputSearch;
+import dev.attest.control.ControlView;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
+import dev.attest.store.InputProgress;
 import dev.attest.task.WorkerContext;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -43,12 +45,24 @@ final class StageDrain {
         return !context.program().getTopics().managed().isEmpty()
                 && context.monitor().isStarted()
                 && context.monitor().getFault() == null
+                && mayStopSources()
                 && IntStream.range(0, context.monitor().getChangelog().getPartitionCount())
                         .mapToObj(context.ownership().control()::getTask)
                         .flatMap(task -> task.claims().stream())
                         .allMatch(claim -> claim.value()
                                 .worker()
                                 .equals(context.ownership().worker()));
+    }
+
+    /** Sources cannot stop at exactly the same moment, which would disturb the order of a buffered stage that is then used again. */
+    private boolean mayStopSources() {
+        ControlView control = context.ownership().control();
+        return context.program()
+                        .listInternalStores(control.getFeatureLevel(), InputProgress.INITIAL)
+                        .isEmpty()
+                || control.getRoster().listDefinitions().stream()
+                        .anyMatch(definition -> !context.program().getTopics().managed().stream()
+                                .allMatch(definition::isInput));
     }
 
     private boolean pollDrained() {

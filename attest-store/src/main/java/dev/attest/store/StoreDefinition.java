@@ -12,6 +12,11 @@ public record StoreDefinition(String name, Kind kind, long windowSeconds) {
         WINDOWED_SET
     }
 
+    /** Returns whether the runtime owns this store. It is in no application's definition, and a state never loses it. */
+    public boolean isInternal() {
+        return name.startsWith("#");
+    }
+
     /** The generated method is slow until it is compiled. */
     @Override
     public boolean equals(Object other) {

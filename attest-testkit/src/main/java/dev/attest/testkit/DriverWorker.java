@@ -11,6 +11,7 @@ import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreOptions;
+import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import dev.attest.task.WorkerListener;
@@ -83,18 +84,26 @@ final class DriverWorker {
         }
     }
 
-    /** Returns whether every task has halted, or is running with no known lag. */
+    /** Returns whether every task has halted, has no known lag, or waits for a handover or a halted task. */
     boolean isSettled(int taskCount) {
         worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == PhaseName.RUNNING && copy.stall() == null)
                 .forEach(copy -> haltedPartitions.remove(copy.partition()));
+        boolean isAnyTaskBlocked = !haltedPartitions.isEmpty()
+                || worker.getStatus().report().copies().stream().anyMatch(copy -> hasCause(copy, Stall.Cause.HANDOVER));
         long runningCount = worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == PhaseName.RUNNING
-                        && copy.inputLag() == 0
-                        && (copy.stall() == null || copy.stall().cause() == Stall.Cause.HANDOVER)
+                        && (hasCause(copy, Stall.Cause.STAGE_PENDING)
+                                ? isAnyTaskBlocked
+                                : hasCause(copy, Stall.Cause.HANDOVER)
+                                        || (copy.stall() == null && copy.inputLag() == 0))
                         && !haltedPartitions.contains(copy.partition()))
                 .count();
         return runningCount + haltedPartitions.size() == taskCount;
+    }
+
+    private static boolean hasCause(CopyReport copy, Stall.Cause cause) {
+        return copy.stall() != null && copy.stall().cause() == cause;
     }
 
     /** Throws the first halt that has not been thrown yet. */

@@ -5,7 +5,9 @@ import static dev.attest.testkit.Fixtures.OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
+import dev.attest.api.InputMode;
 import dev.attest.api.Processors;
+import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.control.UpgradeStatus;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rollback of a repartition stage loses no record that is in its topic. */
@@ -31,27 +34,38 @@ class StageRollbackTest {
             .addRepartition(STAGE, Processors.forward(OUTPUT))
             .build();
 
+    private static final Application BUFFERED = Application.builder()
+            .addOutput(OUTPUT)
+            .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (key, timeMs) -> {})
+            .addInput(INPUT, InputMode.MERGED, Processors.forward(STAGE))
+            .addRepartition(STAGE, Processors.forward(OUTPUT))
+            .build();
+
+    private Application staged = STAGED;
     private Deployment deployment = new Deployment(1, "input", "output", STAGE_TOPIC);
     private final List<String> expected = new ArrayList<>();
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void lastWorkerEmptiesTheTopicBeforeItStops(long seed) {
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void lastWorkerEmptiesTheTopicBeforeItStops(long seed, boolean isBuffered) {
+        staged = isBuffered ? BUFFERED : STAGED;
         deployment = new Deployment(seed, "input", "output", STAGE_TOPIC);
         beginRollback();
         stopUnderLoad();
         assertEveryResult();
     }
 
-    @Test
-    void rollbackAfterACrashWaitsUntilTheTopicIsEmptied() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackAfterACrashWaitsUntilTheTopicIsEmptied(boolean isBuffered) {
+        staged = isBuffered ? BUFFERED : STAGED;
         beginRollback();
         deployment.deploy(DIRECT, 1);
         deployment.scheduler.runFor(120_000);
         assertThat(countRunningTasks()).isZero();
         assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
                 .anyMatch(change -> change.contains(STAGE_TOPIC + " also waits until it has no unread record"));
-        deployment.deploy(STAGED, 1);
+        deployment.deploy(staged, 1);
         stopUnderLoad();
         assertEveryResult();
     }
@@ -67,7 +81,7 @@ class StageRollbackTest {
 
     private void beginRollback() {
         deployment.deploy(DIRECT, 0, 1);
-        deployment.deploy(STAGED, 0, 1);
+        deployment.deploy(staged, 0, 1);
         deployment.deploy(DIRECT, 0);
         IntStream.range(0, 50).forEach(index -> sendRecords());
     }

@@ -4,17 +4,24 @@ import static dev.attest.testkit.Deployment.TASK_COUNT;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
+import dev.attest.api.InputRecord;
+import dev.attest.api.Processor;
 import dev.attest.api.Processors;
+import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.control.ControlRecord;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -144,6 +151,89 @@ class StageTimeTest {
         driver.send(INPUT, "key", "b", 600_000);
 
         assertThat(Fixtures.readLines(driver)).containsExactly("all=true@999");
+    }
+
+    @Test
+    void sourceKeepsItsOrderAndItsHeadersWhenItsTimestampsDecrease() {
+        TestDriver driver =
+                new TestDriver(createForwarding(Processors.forward(OUTPUT)).build(), 2);
+
+        driver.sendToPartition(INPUT, 0, "key", "second", 20);
+        driver.sendToPartition(INPUT, 0, "key", "third", 5);
+        driver.sendToPartition(INPUT, 1, "key", "first", 10);
+        driver.sendToPartition(INPUT, 1, "key", "fourth", 30);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .allSatisfy(record -> assertThat(record.getHeaders()).isEmpty())
+                .map(InputRecord::getValue)
+                .containsExactly("first", "second", "third", "fourth");
+    }
+
+    @Test
+    void bufferedRecordThatFailsIsDeadLettered() {
+        TestDriver driver = new TestDriver(
+                createForwarding(StageTimeTest::parseNumbers)
+                        .setDeadLetterTopic("dead-letters")
+                        .build(),
+                2);
+
+        Stream.of("1", "bad", "2").forEach(value -> driver.send(INPUT, "key", value, 0));
+
+        assertThat(Fixtures.readLines(driver)).containsExactly("key=1@0", "key=2@0");
+        assertThat(driver.readOutput(Fixtures.createTopic("dead-letters")))
+                .map(InputRecord::getValue)
+                .containsExactly("bad");
+    }
+
+    @Test
+    void driverReportsTheHaltOfASourceForWhichAStageWaits() {
+        TestDriver driver = new TestDriver(
+                createForwarding(Processors.forward(OUTPUT))
+                        .addInput(Fixtures.createTopic("numbers"), InputMode.UNTIMED, StageTimeTest::parseNumbers)
+                        .build(),
+                TASK_COUNT);
+
+        driver.send(Fixtures.createTopic("numbers"), "key", "bad", 0);
+        IntStream.range(0, 20).forEach(index -> driver.send(INPUT, "key-" + index, "", 1));
+
+        assertThatThrownBy(driver::processInput).isInstanceOf(TaskHaltedException.class);
+        assertThat(Fixtures.readLines(driver)).isEmpty();
+    }
+
+    @Test
+    void stageIsOrderedOnceTheFeatureLevelRises() {
+        var unusedHold = deployment.operator.append(new ControlRecord.LevelHold());
+        deployment.settle();
+        deployment.deploy(
+                createBuilder()
+                        .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (key, timeMs) -> {})
+                        .build(),
+                0);
+        var unusedRelease = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
+        deployment.settle();
+        var connection = deployment.getWorker(0).getLog().getConnection();
+
+        connection.setRoutesDown(route -> new TopicPartition("input", 1).equals(route.target()));
+        sendRounds();
+        deployment.sendToAll("input", "end", deployment.scheduler.getEpochMs() + 10_000);
+        connection.setRoutesDown(route -> false);
+        deployment.settle();
+
+        assertThat(sumCounts()).isEqualTo(ROUND_COUNT * TASK_COUNT);
+    }
+
+    private static Processor<String, String> parseNumbers(TaskContext task) {
+        return record -> task.getOutput(OUTPUT)
+                .emit(record.getKey(), Long.valueOf(record.requireValue()).toString());
+    }
+
+    /** The set makes the job depend on time. */
+    private static ApplicationBuilder createForwarding(Function<TaskContext, Processor<String, String>> factory) {
+        return Application.builder()
+                .addStore(SEEN)
+                .addOutput(OUTPUT)
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addRepartition(STAGE, factory);
     }
 
     private void sendRounds() {

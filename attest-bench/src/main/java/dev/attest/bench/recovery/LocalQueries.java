@@ -2,6 +2,7 @@ package dev.attest.bench.recovery;
 
 import dev.attest.api.Partitioner;
 import dev.attest.log.LogDescription;
+import dev.attest.log.PublishedOffset;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
@@ -45,7 +46,7 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
     }
 
     @Override
-    public Request<Map<TopicPartition, Long>> requestCommittedOffsets(List<String> inputs) {
+    public Request<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets(List<String> inputs) {
         throw new UnsupportedOperationException("no input is repartitioned");
     }
 

@@ -19,11 +19,13 @@ import dev.attest.faults.simulation.invariant.ReadsSeeCommittedState;
 import dev.attest.faults.simulation.invariant.RunbookEndsTheHalt;
 import dev.attest.faults.simulation.invariant.StoreReceivesOnlyCommittedRecords;
 import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
+import dev.attest.faults.simulation.workload.EventTimeWorkload;
 import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
@@ -32,10 +34,13 @@ import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.worker.WorkerStatus;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,14 +93,25 @@ public final class Simulation {
     }
 
     Simulation(long seed, @Nullable LogDamage damage, int minTaskCount, @Nullable Consumer<String> trace) {
+        this(
+                seed,
+                random -> damage == null
+                        ? Scenario.draw(random, minTaskCount)
+                        : Scenario.draw(random, damage, minTaskCount),
+                (random, taskCount) ->
+                        random.drawChance(0.6) ? new PaymentsWorkload(random, taskCount) : new OrdersWorkload(random),
+                trace);
+    }
+
+    private Simulation(
+            long seed,
+            Function<Scheduler, Scenario> drawScenario,
+            BiFunction<Scheduler, Integer, Workload> drawWorkload,
+            @Nullable Consumer<String> trace) {
         scheduler = new Scheduler(seed);
-        scenario = damage == null
-                ? Scenario.draw(scheduler, minTaskCount)
-                : Scenario.draw(scheduler, damage, minTaskCount);
+        scenario = drawScenario.apply(scheduler);
         recorder = new Recorder(scheduler, coverage, trace);
-        Workload workload = scheduler.drawChance(0.6)
-                ? new PaymentsWorkload(scheduler, scenario.taskCount())
-                : new OrdersWorkload(scheduler);
+        Workload workload = drawWorkload.apply(scheduler, scenario.taskCount());
         environment = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder);
         history = new History(workload, scenario.taskCount());
         logObserver = new LogObserver(environment, history);
@@ -104,6 +120,19 @@ public final class Simulation {
         faults = new FaultSchedule(environment, fleet);
         createTopics();
         addInvariants();
+    }
+
+    /** Creates a run of an {@link EventTimeWorkload} with several tasks, at the latest feature level and on an intact log. */
+    static Simulation createForEventTime(long seed, EventTimeWorkload.Topology topology) {
+        return new Simulation(
+                seed,
+                random -> Stream.generate(() -> Scenario.draw(random, 2))
+                        .filter(drawn ->
+                                drawn.logDamage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
+                        .findFirst()
+                        .orElseThrow(),
+                (random, taskCount) -> new EventTimeWorkload(random, topology, taskCount),
+                null);
     }
 
     /** Runs to the end and returns what was reached, or throws {@link AssertionError} with the violated property. */
@@ -228,6 +257,7 @@ public final class Simulation {
                     () -> history.getUnprocessedCount() < Math.max(1, remainingCount)
                             && !producer.hasOpenTransaction());
         }
+        await("EveryResultAppears", RECOVERY_TIMEOUT_MS, environment.workload()::checkResults);
     }
 
     private boolean isFullyPlaced() {

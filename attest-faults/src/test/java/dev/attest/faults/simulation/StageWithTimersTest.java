@@ -23,7 +23,6 @@ class StageWithTimersTest {
     private static final TimerSpec<String> TIMERS = TimerSpec.of("timers", Serdes.String());
 
     @Test
-    @KnownBug("the timer follows the earlier records of both source tasks")
     void timerWaitsForTheBacklogOfEachSourceTask() {
         TestDriver driver = new TestDriver(
                 Application.builder()
@@ -52,7 +51,29 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("results of one ID with equal timestamps")
+    @KnownBug("the timer that a repartitioned record cancels")
+    void stageCancelsATimerOfItsOwnSource() {
+        TestDriver driver = new TestDriver(Application.builder()
+                .addOutput(OUTPUT)
+                .addInput(INPUT, InputMode.MERGED, task -> record -> {
+                    task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000);
+                    task.getOutput(STAGE).emit("key", "");
+                })
+                .addRepartition(
+                        STAGE, task -> record -> task.getTimers(TIMERS).cancel("key", record.getTimestampMs() + 30_000))
+                .addTimers(
+                        TIMERS, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
+                .build());
+
+        driver.send(INPUT, "key", "", 0);
+        driver.send(INPUT, "key", "", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .as("the timer that a repartitioned record cancels")
+                .isEmpty();
+    }
+
+    @Test
     void setWaitsForTheBacklogOfEachSourceTask() {
         var seen = WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofSeconds(20));
         TestDriver driver = new TestDriver(
@@ -77,7 +98,6 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("results of the second level of windows")
     void windowWaitsForWhatAnEarlierWindowRepartitions() {
         Topic<String, String> second = Topic.managed("second", Serdes.String(), Serdes.String());
         var inner =

@@ -52,7 +52,7 @@ final class TaskWriteBuffer implements WriteBuffer {
         this.encoder = encoder;
         this.minVersion = minVersion;
         this.state = state;
-        previousSectionBytes = new int[definitions.size()];
+
         // Windowed sets are sealed first, because their rebuild start paces the sweeps.
         for (StoreDefinition definition : definitions.stream()
                 .sorted(Comparator.comparing(StoreDefinition::kind).reversed())
@@ -63,11 +63,14 @@ final class TaskWriteBuffer implements WriteBuffer {
             }
         }
         for (TaskState.Store store : state.getStores()) {
-            if (!stores.containsKey(store.definition().name())) {
+            if (store.definition().isInternal()) {
+                stores.putIfAbsent(store.definition().name(), store);
+            } else if (!stores.containsKey(store.definition().name())) {
                 throw new UnsupportedFormatException("the state has the store '"
                         + store.definition().name() + "', which the application no longer defines");
             }
         }
+        previousSectionBytes = new int[stores.size()];
         stores.values().forEach(store -> store.table().openBuffer(store.definition()));
     }
 

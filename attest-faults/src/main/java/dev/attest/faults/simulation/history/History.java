@@ -28,7 +28,12 @@ public final class History {
     private record Step(
             CommitPoint commit,
             SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
-            List<ConsumerRecord<byte[], byte[]>> outputs) {}
+            List<ConsumerRecord<byte[], byte[]>> outputs) {
+        void applyTo(TaskModel model) {
+            model.prepareCommit(commit.header().progress().attributes().keySet());
+            model.applyCommit(inputs, outputs);
+        }
+    }
 
     private record CommitOffset(int partition, CommitHash hash, long offset) {}
 
@@ -58,9 +63,10 @@ public final class History {
         }
     }
 
-    /** Returns the number of committed input records that no commit covers yet. */
+    /** Returns the number of committed input records that no commit covers yet, or that are only buffered. */
     public long getUnprocessedCount() {
-        return unprocessedCount;
+        return unprocessedCount
+                + models.stream().mapToLong(TaskModel::getBufferedCount).sum();
     }
 
     /** Returns whether the task has a committed input record that no commit covers yet. */
@@ -115,6 +121,7 @@ public final class History {
         }
         getInputs(record.topic(), record.partition()).put(record.offset(), record);
         unprocessedCount++;
+        workload.observeInput(record);
     }
 
     /** Adds the child of the task's last commit. Throws {@link AssertionError} if its outputs differ from the model's. */
@@ -132,8 +139,9 @@ public final class History {
             positions.put(new TopicPartition(topic, event.partition()), to);
             unprocessedCount -= records.size();
         }
-        addStep(event.partition(), new Step(event.commit(), covered, event.outputs()));
-        models.get(event.partition()).applyCommit(covered, event.outputs());
+        Step step = new Step(event.commit(), covered, event.outputs());
+        addStep(event.partition(), step);
+        step.applyTo(models.get(event.partition()));
     }
 
     /** Throws {@link AssertionError} unless {@code state} equals the model at {@code commit}. */
@@ -228,7 +236,7 @@ public final class History {
         TaskModel model = workload.createModel(partition);
         steps.get(partition).subList(0, stepCount).stream()
                 .filter(step -> !step.inputs().isEmpty())
-                .forEach(step -> model.applyCommit(step.inputs(), step.outputs()));
+                .forEach(step -> step.applyTo(model));
         return model;
     }
 

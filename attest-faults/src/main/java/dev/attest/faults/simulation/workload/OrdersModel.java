@@ -8,12 +8,14 @@ import dev.attest.faults.simulation.workload.OrdersApplication.Order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,6 +36,8 @@ final class OrdersModel implements TaskModel {
 
     private record Visits(long count, long expiryMs) {}
 
+    private static final String SALES_TOPIC = OrdersApplication.SALES.resolveName(Workload.APPLICATION_ID);
+
     private final OrdersApplication application;
     private final long periodMs;
     private final int partition;
@@ -45,12 +49,29 @@ final class OrdersModel implements TaskModel {
     private final TreeSet<Due> timers = new TreeSet<>();
     private final TreeMap<Due, Long> windowsByCloseTime = new TreeMap<>();
     private final List<String> expectedSales = new ArrayList<>();
+    private final List<ConsumerRecord<byte[], byte[]>> bufferedSales = new ArrayList<>();
     private long streamTimeMs;
+
+    /** The stream time that sales see, which follows that of the sources. */
+    private long salesTimeMs;
+
+    private boolean isBuffering;
 
     OrdersModel(OrdersApplication application, int partition) {
         this.application = application;
         this.periodMs = application.periodMs();
         this.partition = partition;
+    }
+
+    @Override
+    public void prepareCommit(Set<String> attributeNames) {
+        salesTimeMs = isBuffering ? salesTimeMs : streamTimeMs;
+        isBuffering |= attributeNames.contains("stage-time");
+    }
+
+    @Override
+    public int getBufferedCount() {
+        return bufferedSales.size();
     }
 
     @Override
@@ -66,6 +87,8 @@ final class OrdersModel implements TaskModel {
                 if (topic.equals(OrdersApplication.ORDERS.name())
                         && Order.parse(getText(record.value())).isBad()) {
                     expectedDeadLetters.add(describeRecord(record));
+                } else if (isBuffering && topic.equals(SALES_TOPIC)) {
+                    bufferedSales.add(record);
                 } else {
                     queue.add(record);
                 }
@@ -83,7 +106,7 @@ final class OrdersModel implements TaskModel {
                 () -> "the list of dead letters");
         TaskModel.checkEqual(
                 expectedSales.stream().sorted().toList(),
-                selectTopic(outputs, OrdersApplication.SALES.resolveName(Workload.APPLICATION_ID))
+                selectTopic(outputs, SALES_TOPIC)
                         .map(OrdersModel::describeRecord)
                         .sorted()
                         .toList(),
@@ -134,6 +157,8 @@ final class OrdersModel implements TaskModel {
         if (Math.min(timerMs, windowMs) <= streamTimeMs) {
             boolean isTimer = timerMs == windowMs ? fields[0].equals("timer") : timerMs < windowMs;
             expected = isTimer ? fireTimer() : closeWindow();
+        } else if (isBuffering && fields[0].equals(SALES_TOPIC)) {
+            expected = processBufferedSale(Long.parseLong(fields[1]), Long.parseLong(fields[2]));
         } else {
             Deque<ConsumerRecord<byte[], byte[]>> queue = queues.get(fields[0]);
             expected = queue == null || queue.isEmpty() ? "no line" : processRecord(queue.remove());
@@ -165,9 +190,28 @@ final class OrdersModel implements TaskModel {
         } else if (record.topic().equals(OrdersApplication.PROFILES.name())) {
             profiles.compute(key, (customer, previous) -> record.value() == null ? null : getText(record.value()));
         } else {
-            result = revenue.merge(key, Long.parseLong(getText(record.value()).split(",", -1)[1]), Long::sum);
+            result = addRevenue(record);
         }
         return formatLine(record.topic(), record.offset(), result);
+    }
+
+    /** The sale at {@code offset} must be the first buffered one of its source task. */
+    private String processBufferedSale(long offset, long timeMs) {
+        Set<String> sources = new HashSet<>();
+        for (int index = 0; index < bufferedSales.size(); index++) {
+            ConsumerRecord<byte[], byte[]> sale = bufferedSales.get(index);
+            if (sources.add(getText(sale.value()).split(",", -1)[0]) && sale.offset() == offset) {
+                bufferedSales.remove(index);
+                salesTimeMs = Math.max(salesTimeMs, Math.max(timeMs, sale.timestamp()));
+                return SALES_TOPIC + "|" + offset + "|" + salesTimeMs + "|" + addRevenue(sale);
+            }
+        }
+        return "no line";
+    }
+
+    private long addRevenue(ConsumerRecord<byte[], byte[]> sale) {
+        return revenue.merge(
+                getText(sale.key()), Long.parseLong(getText(sale.value()).split(",", -1)[1]), Long::sum);
     }
 
     private Object processOrder(String customer, Order order, long timestampMs) {

@@ -26,4 +26,12 @@ public interface Workload {
 
     /** Returns the model of a task that has processed nothing. */
     TaskModel createModel(int partition);
+
+    /** Sees each input record when it is committed. */
+    default void observeInput(ConsumerRecord<byte[], byte[]> record) {}
+
+    /** Returns whether the results that depend on the input of several tasks are complete. Throws {@link AssertionError} for a wrong one. */
+    default boolean checkResults() {
+        return true;
+    }
 }

@@ -1,0 +1,132 @@
+package dev.attest.execution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.log.FetchedRecords;
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.StoreDefinition;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unprocessed records of one stage and one depth, in a store. They are sorted by <em>merge time</em>: the largest valid
+ * timestamp among a record and the buffered ones before it from the same source, whose order is thus kept.
+ */
+final class StageBuffer {
+    static final StoreDefinition DEFINITION = new StoreDefinition("#stage-buffer", StoreDefinition.Kind.KEY_VALUE, 0);
+
+    /** The first merge time of an empty buffer. */
+    static final long EMPTY = Long.MAX_VALUE;
+
+    private static final byte RECORD_KEY = 0;
+    private static final byte SOURCE_KEY = 1;
+    private static final byte MAX_TIME_KEY = 2;
+    private static final int PREFIX_BYTES = Long.BYTES + 2;
+    private static final int TIME_FIELD = 0;
+    private static final int SOURCE_FIELD = 1;
+    private static final int SEQUENCE_FIELD = 2;
+    private static final int NO_EPOCH = -1;
+
+    private final KeyValueBuffer store;
+    private final TopicPartition partition;
+    private final long topicHash;
+    private final int depth;
+    private final DueQueue records;
+    private long maxTimeMs = -1;
+
+    StageBuffer(KeyValueBuffer store, TopicPartition partition, int depth) {
+        this.store = store;
+        this.partition = partition;
+        this.depth = depth;
+        topicHash = Hashing.xxh3_64().hashBytesToLong(partition.topic().getBytes(UTF_8));
+        records = new DueQueue(store, encodeKey(RECORD_KEY), encodeKey(SOURCE_KEY));
+    }
+
+    /** {@code defect} is the result of {@link FetchedRecords#getDefect}; a negative {@code timeMs} is invalid. */
+    void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable String defect, long sourceId, long timeMs) {
+        byte[] sourceKey = encodeKey(SOURCE_KEY, sourceId);
+        byte[] previousKey = store.get(sourceKey);
+        // A record of unknown origin can be an earlier one of any source.
+        byte[] unknownKey = store.get(encodeKey(SOURCE_KEY, StageOrigin.UNKNOWN.sourceId()));
+        long mergeTimeMs =
+                Math.max(timeMs, Math.max(readField(previousKey, TIME_FIELD), readField(unknownKey, TIME_FIELD)));
+        byte[] key = encodeKey(RECORD_KEY, mergeTimeMs, sourceId, readField(previousKey, SEQUENCE_FIELD) + 1);
+        records.put(key, encodeRecord(record, defect));
+        store.put(sourceKey, key);
+        if (mergeTimeMs > getMaxTimeMs()) {
+            maxTimeMs = mergeTimeMs;
+            store.put(encodeKey(MAX_TIME_KEY), key);
+        }
+    }
+
+    long getFirstTimeMs() {
+        byte[] key = records.peekKey();
+        return key == null ? EMPTY : readField(key, TIME_FIELD);
+    }
+
+    /** Returns the last record's merge time, or 0. */
+    long getMaxTimeMs() {
+        if (maxTimeMs < 0) {
+            maxTimeMs = readField(store.get(encodeKey(MAX_TIME_KEY)), TIME_FIELD);
+        }
+        return maxTimeMs;
+    }
+
+    FetchedRecords readFirst() {
+        byte[] value = Objects.requireNonNull(store.get(Objects.requireNonNull(records.peekKey())));
+        ByteBuffer content = ByteBuffer.wrap(value);
+        long offset = content.getLong();
+        long timestampMs = content.getLong();
+        if (content.get() != 0) {
+            return FetchedRecords.createUnreadable(
+                    partition,
+                    offset,
+                    timestampMs,
+                    NO_EPOCH,
+                    UTF_8.decode(content).toString());
+        }
+        FetchedRecords.Builder builder = new FetchedRecords.Builder();
+        builder.addRecord(offset, timestampMs, NO_EPOCH, content);
+        return builder.build(partition, value);
+    }
+
+    void removeFirst() {
+        byte[] key = Objects.requireNonNull(records.peekKey());
+        records.delete(key);
+        byte[] sourceKey = encodeKey(SOURCE_KEY, readField(key, SOURCE_FIELD));
+        if (Arrays.equals(key, store.get(sourceKey))) {
+            store.delete(sourceKey);
+        }
+        if (records.peekKey() == null) {
+            maxTimeMs = 0;
+            store.delete(encodeKey(MAX_TIME_KEY));
+        }
+    }
+
+    private byte[] encodeKey(byte kind, long... fields) {
+        ByteBuffer key = ByteBuffer.allocate(PREFIX_BYTES + fields.length * Long.BYTES);
+        key.putLong(topicHash).put((byte) depth).put(kind).asLongBuffer().put(fields);
+        return key.array();
+    }
+
+    /** Returns 0 for a null {@code recordKey}. */
+    private static long readField(byte @Nullable [] recordKey, int index) {
+        return recordKey == null ? 0 : ByteBuffer.wrap(recordKey).getLong(PREFIX_BYTES + index * Long.BYTES);
+    }
+
+    private static byte[] encodeRecord(ConsumerRecord<byte[], byte[]> record, @Nullable String defect) {
+        byte[] content = defect == null ? FetchedRecords.copyOf(List.of(record)).getArray() : defect.getBytes(UTF_8);
+        return ByteBuffer.allocate(2 * Long.BYTES + 1 + content.length)
+                .putLong(record.offset())
+                .putLong(record.timestamp())
+                .put((byte) (defect == null ? 0 : 1))
+                .put(content)
+                .array();
+    }
+}

@@ -1,0 +1,220 @@
+package dev.attest.execution;
+
+import dev.attest.api.InputMode;
+import dev.attest.program.StageOffsets;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Stall;
+import dev.attest.store.InputProgress;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Processes the records of one {@linkplain StreamClocks depth} in cycles. A cycle notes the records and the time that the
+ * task knows, passes an {@link InputBarrier}, processes those records and all earlier ones by merge time, and then advances
+ * the depth's stream time to that time.
+ */
+final class StageLevel {
+    /** A stage: its processor, the records that are not buffered yet, and the buffered ones of this depth. */
+    record Stage(InputRunner<?, ?> input, InputQueue fetched, StageBuffer buffer) {}
+
+    private record Cycle(
+            long timeMs,
+            long maxMergeTimeMs,
+            List<Long> stageOffsets,
+            List<SourceEnd> sourceEnds,
+            InputBarrier barrier) {}
+
+    private record SourceEnd(InputRunner<?, ?> source, Request<Long> offset) {}
+
+    private final int depth;
+    private final List<Stage> stages;
+    private final StreamClocks clocks;
+    private final SourceLimits limits;
+    private final Supplier<MergeGroup> sources;
+    private final Supplier<InputBarrier> barriers;
+    private List<Long> processedOffsets;
+    private @Nullable Cycle cycle;
+    private boolean hasPassedBarrier;
+
+    /** {@code sources} gives the inputs that are merged with the stages. */
+    StageLevel(
+            int depth,
+            List<Stage> stages,
+            StreamClocks clocks,
+            SourceLimits limits,
+            Supplier<MergeGroup> sources,
+            Supplier<InputBarrier> barriers,
+            InputProgress progress) {
+        this.depth = depth;
+        this.stages = stages;
+        this.clocks = clocks;
+        this.limits = limits;
+        this.sources = sources;
+        this.barriers = barriers;
+        processedOffsets = stages.stream()
+                .map(stage ->
+                        StageOffsets.getProcessedOffset(progress, stage.input().getTopic(), depth))
+                .toList();
+    }
+
+    StageBuffer getBuffer(int stageIndex) {
+        return stages.get(stageIndex).buffer();
+    }
+
+    long getProcessedOffset(int stageIndex) {
+        return processedOffsets.get(stageIndex);
+    }
+
+    /** Returns the largest stream time that a buffered record will cause, or 0. */
+    long getBufferedTimeMs() {
+        return stages.stream()
+                .filter(stage -> stage.input().getMode() != InputMode.UNTIMED)
+                .mapToLong(stage -> stage.buffer().getMaxTimeMs())
+                .reduce(0, Math::max);
+    }
+
+    boolean isInCycle() {
+        return cycle != null;
+    }
+
+    /** Returns whether further records can stay in their topics for now without blocking any task's barrier. */
+    boolean defersBuffering() {
+        return hasPassedBarrier
+                || (depth == 1 && cycle != null && cycle.barrier().isInFirstRound());
+    }
+
+    @Nullable
+    Stall findStall() {
+        return cycle == null
+                ? null
+                : new Stall(Stall.Cause.STAGE_PENDING, cycle.barrier().describeWait(), 0);
+    }
+
+    /**
+     * Does one step, and returns its units of work.
+     *
+     * @param latestTimeMs gives the largest stream time that the task knows at any depth
+     * @param processRecord processes an input's first record, or first what that makes due
+     */
+    long runStep(LongSupplier latestTimeMs, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        if (!hasPassedBarrier) {
+            long timeMs = latestTimeMs.getAsLong();
+            if (cycle == null && (timeMs > clocks.getTimeMs(depth) || findFirstStage() != null || hasSourceRecord())) {
+                cycle = startCycle(timeMs);
+            }
+            if (findFirstStage() == null
+                    && dueWork.findNextHandlerTimeMs() > timeMs
+                    && raiseProcessedOffsets(listPositions())) {
+                return 1;
+            }
+            // The barrier must be newer than the ends of the sources.
+            hasPassedBarrier = cycle != null
+                    && cycle.sourceEnds().stream().allMatch(end -> end.offset().poll())
+                    && cycle.barrier().poll();
+        }
+        return cycle != null && hasPassedBarrier ? continueCycle(cycle, dueWork, processRecord) : 0;
+    }
+
+    private Cycle startCycle(long timeMs) {
+        return new Cycle(
+                timeMs,
+                stages.stream()
+                        .mapToLong(stage -> stage.buffer().getMaxTimeMs())
+                        .reduce(timeMs, Math::max),
+                listPositions(),
+                sources.get().listInputs().stream()
+                        .map(source -> new SourceEnd(source, source.requestEndOffset()))
+                        .toList(),
+                barriers.get());
+    }
+
+    private long continueCycle(Cycle current, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        InputRunner<?, ?> source = sources.get().selectInput();
+        boolean isSourceRequired = !hasReachedSourceEnds(current);
+        if (source == null && isSourceRequired) {
+            return 0;
+        }
+        Stage stage = findFirstStage();
+        long stageTimeMs = stage == null ? StageBuffer.EMPTY : stage.buffer().getFirstTimeMs();
+        long sourceTimeMs =
+                source == null ? StageBuffer.EMPTY : source.getChecks().getMergeTimeMs();
+        if (isSourceRequired || Math.min(stageTimeMs, sourceTimeMs) <= current.maxMergeTimeMs()) {
+            if (source != null
+                    && (stage == null
+                            || sourceTimeMs < stageTimeMs
+                            || (sourceTimeMs == stageTimeMs && source.isDeclaredBefore(stage.input())))) {
+                return processRecord.applyAsLong(source);
+            }
+            return processFirst(Objects.requireNonNull(stage), processRecord);
+        }
+        if (current.timeMs() > clocks.getTimeMs(depth)) {
+            dueWork.advanceTime(current.timeMs());
+        } else {
+            raiseProcessedOffsets(current.stageOffsets());
+            cycle = null;
+            hasPassedBarrier = false;
+        }
+        return 1;
+    }
+
+    private static long processFirst(Stage stage, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        InputQueue queue = stage.input().getQueue();
+        queue.setRecords(stage.buffer().readFirst());
+        long units = processRecord.applyAsLong(stage.input());
+        if (queue.isEmpty()) {
+            stage.buffer().removeFirst();
+        }
+        return units;
+    }
+
+    private boolean hasReachedSourceEnds(Cycle current) {
+        for (SourceEnd end : current.sourceEnds()) {
+            if (!end.source().getQueue().hasReached(end.offset().getResult()) && !limits.isReached(end.source())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Fills every source's queue, which moves its position past transaction markers. */
+    private boolean hasSourceRecord() {
+        boolean hasRecord = false;
+        for (InputRunner<?, ?> source : sources.get().listInputs()) {
+            hasRecord |= source.getQueue().fill() && !limits.isReached(source);
+        }
+        return hasRecord;
+    }
+
+    private @Nullable Stage findFirstStage() {
+        Stage first = null;
+        long firstTimeMs = StageBuffer.EMPTY;
+        for (Stage stage : stages) {
+            long timeMs = stage.buffer().getFirstTimeMs();
+            if (timeMs < firstTimeMs) {
+                first = stage;
+                firstTimeMs = timeMs;
+            }
+        }
+        return first;
+    }
+
+    private List<Long> listPositions() {
+        return stages.stream()
+                .map(stage -> Math.max(0, stage.fetched().getPosition().offset()))
+                .toList();
+    }
+
+    /** Returns whether any offset has increased. */
+    private boolean raiseProcessedOffsets(List<Long> offsets) {
+        List<Long> previous = processedOffsets;
+        processedOffsets = IntStream.range(0, stages.size())
+                .mapToObj(index -> Math.max(previous.get(index), offsets.get(index)))
+                .toList();
+        return !processedOffsets.equals(previous);
+    }
+}

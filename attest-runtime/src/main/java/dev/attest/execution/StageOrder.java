@@ -1,0 +1,283 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.log.FetchedRecords;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.RecordId;
+import dev.attest.program.StageOffsets;
+import dev.attest.runtime.Stall;
+import dev.attest.store.KeyValueBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the records that all tasks send through the repartition stages by timestamp, however unevenly those tasks lag
+ * ({@code journal/stage-order.md}). A stage's records go into a {@link StageBuffer}, from which the {@link StageLevel} of
+ * their depth takes them. A depth waits only for lower ones, and buffering waits for none, so there is no deadlock.
+ */
+final class StageOrder {
+    private interface Step {
+        long run(Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord);
+    }
+
+    private final Application application;
+    private final TaskScope scope;
+    private final ExecutionContext context;
+    private final StreamClocks clocks;
+    private final List<InputRunner<?, ?>> sources;
+    private final List<InputRunner<?, ?>> stages;
+    private final List<InputRunner<?, ?>> bufferedStages;
+    private final MergeGroup mergedSources;
+    private final boolean areMergedSourcesAtDepth1;
+    private final SourceLimits limits;
+    private final List<StageLevel> levels = new ArrayList<>();
+    private final Map<MergeGroup, Step> steps = new LinkedHashMap<>();
+    private long idleTimeMs;
+
+    StageOrder(Application application, List<InputRunner<?, ?>> inputs, TaskScope scope, ExecutionContext context) {
+        this.application = application;
+        this.scope = scope;
+        this.context = context;
+        clocks = scope.getTime().getClocks();
+        stages = inputs.stream()
+                .filter(input -> input.getChecks().isRepartitionStage())
+                .toList();
+        sources = inputs.stream().filter(input -> !stages.contains(input)).toList();
+        bufferedStages = stages.stream()
+                .<InputRunner<?, ?>>map(stage -> stage.createBufferedRunner(application, context))
+                .toList();
+        limits = new SourceLimits(listTopics(sources.stream()), context);
+        mergedSources = new MergeGroup(
+                sources.stream()
+                        .filter(source -> source.getMode() == InputMode.MERGED)
+                        .toList(),
+                inputs);
+        // The stages need a source at depth 0, and a held one can depend on a merged one.
+        areMergedSourcesAtDepth1 = hasSource(InputMode.MERGED)
+                && (hasSource(InputMode.UNTIMED) || hasSource(InputMode.UNMERGED))
+                && !hasSource(InputMode.HELD);
+        scope.getTime().addDepths(stages.size() + (areMergedSourcesAtDepth1 ? 1 : 0), context.progress());
+
+        steps.put(mergedSources, (dueWork, action) -> isMergedWithStages() ? 0 : runSources(mergedSources, action));
+        for (InputRunner<?, ?> source : sources) {
+            if (source.getMode() != InputMode.MERGED) {
+                MergeGroup group = new MergeGroup(List.of(source), inputs);
+                steps.put(group, (dueWork, action) -> runSources(group, action));
+            }
+        }
+        for (InputRunner<?, ?> stage : stages) {
+            MergeGroup group = new MergeGroup(List.of(stage), inputs);
+            steps.put(group, (dueWork, action) -> bufferRecord(group));
+        }
+        for (int depth = 0; depth <= clocks.getMaxDepth(); depth++) {
+            addLevel(depth);
+        }
+    }
+
+    /** Returns whether the stages of {@code application} can be buffered. A gate or a handover needs an input's position. */
+    static boolean isSupported(Application application) {
+        List<InputMode> modes = application.inputs().stream()
+                .filter(input -> StageTime.isStage(application, input))
+                .map(Application.InputBinding::mode)
+                .toList();
+        return !modes.isEmpty()
+                && modes.size() < application.inputs().size()
+                && !modes.contains(InputMode.PRIORITY)
+                && !modes.contains(InputMode.HELD);
+    }
+
+    /** Returns whether a store of {@code application} depends on stream time. */
+    static boolean usesTime(Application application) {
+        return !application.timers().isEmpty()
+                || !application.windows().isEmpty()
+                || application.stores().stream()
+                        .anyMatch(store -> !(store instanceof KeyValueSpec<?, ?> spec) || spec.timeToLive() != null);
+    }
+
+    private void addLevel(int depth) {
+        KeyValueBuffer store = context.state().getKeyValueStore(StageBuffer.DEFINITION.name());
+        List<StageLevel.Stage> levelStages = new ArrayList<>();
+        for (int index = 0; index < stages.size(); index++) {
+            TopicPartition partition = new TopicPartition(stages.get(index).getTopic(), context.partition());
+            levelStages.add(new StageLevel.Stage(
+                    bufferedStages.get(index), stages.get(index).getQueue(), new StageBuffer(store, partition, depth)));
+        }
+        MergeGroup group = new MergeGroup(List.of(), List.of());
+        StageLevel level = new StageLevel(
+                depth,
+                levelStages,
+                clocks,
+                limits,
+                () -> depth == 1 && isMergedWithStages() ? mergedSources : group,
+                () -> createBarrier(depth),
+                context.progress());
+        levels.add(level);
+        steps.put(group, (dueWork, action) -> {
+            clocks.setDepth(depth);
+            return level.runStep(() -> depth > 0 || hasTimedSourceAtDepth0() ? findLatestTimeMs() : 0, dueWork, action);
+        });
+    }
+
+    /**
+     * Each lower depth takes one round. With handlers it takes a second one, because the records of the first can advance
+     * their receivers' time, whose handlers can then write to a stage.
+     */
+    private InputBarrier createBarrier(int depth) {
+        boolean hasHandlers =
+                !application.timers().isEmpty() || !application.windows().isEmpty();
+        List<InputBarrier.Round> rounds = new ArrayList<>();
+        for (int lower = 0; lower < depth; lower++) {
+            rounds.add(new InputBarrier.Round(
+                    listTopics(Stream.concat(streamSources(lower), lower == 0 ? Stream.empty() : stages.stream())),
+                    lower));
+            if (hasHandlers && (lower > 0 || hasTimedSourceAtDepth0())) {
+                rounds.add(new InputBarrier.Round(listTopics(stages.stream()), lower));
+            }
+        }
+        List<InputQueue> queues = (depth == 0 ? streamSources(0) : stages.stream())
+                .map(InputRunner::getQueue)
+                .toList();
+        return new InputBarrier(rounds, queues, limits::pollOffsets, context);
+    }
+
+    private Stream<InputRunner<?, ?>> streamSources(int depth) {
+        return sources.stream()
+                .filter(source -> depth == (areMergedSourcesAtDepth1 && source.getMode() == InputMode.MERGED ? 1 : 0));
+    }
+
+    private boolean hasSource(InputMode mode) {
+        return sources.stream().anyMatch(source -> source.getMode() == mode);
+    }
+
+    private boolean hasTimedSourceAtDepth0() {
+        return streamSources(0).anyMatch(source -> source.getMode() != InputMode.UNTIMED);
+    }
+
+    /** Tables do not wait for a stage if a source of that stage reads them. */
+    private boolean isMergedWithStages() {
+        Set<String> names = scope.getStoreNamesOfDepth0();
+        boolean isRead = false;
+        for (InputRunner<?, ?> source : mergedSources.listInputs()) {
+            if (!source.getBinding().isTable()) {
+                return areMergedSourcesAtDepth1;
+            }
+            KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
+            isRead |= table == null ? !names.isEmpty() : names.contains(table.name());
+        }
+        return areMergedSourcesAtDepth1 && !isRead;
+    }
+
+    private static List<String> listTopics(Stream<InputRunner<?, ?>> inputs) {
+        return inputs.map(InputRunner::getTopic).toList();
+    }
+
+    /** Returns the arguments for {@link #runStep}. */
+    List<MergeGroup> listGroups() {
+        return List.copyOf(steps.keySet());
+    }
+
+    /** Returns the runners that call the processors of the stages. */
+    List<InputRunner<?, ?>> listBufferedRunners() {
+        return bufferedStages;
+    }
+
+    /** Does one step of {@code group}, and returns its units of work. */
+    long runStep(MergeGroup group, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        return Objects.requireNonNull(steps.get(group)).run(dueWork, processRecord);
+    }
+
+    private long runSources(MergeGroup group, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        clocks.setDepth(0);
+        boolean isStopped = context.queries().isDraining()
+                && !group.isNeededToDrain()
+                && group.listInputs().stream().allMatch(limits::isReached);
+        InputRunner<?, ?> source = isStopped ? null : group.selectInput();
+        return source == null ? 0 : processRecord.applyAsLong(source);
+    }
+
+    private long bufferRecord(MergeGroup group) {
+        for (StageLevel level : levels) {
+            if (level.defersBuffering()) {
+                return 0;
+            }
+        }
+        InputRunner<?, ?> stage = group.selectInput();
+        if (stage == null) {
+            return 0;
+        }
+        long timeMs = stage.getChecks().getUndisputedMergeTimeMs();
+        FetchedRecords records = stage.getQueue().getRecords();
+        ConsumerRecord<byte[], byte[]> record = records.get(stage.getQueue().getFirstIndex());
+        StageOrigin origin = StageOrigin.extractOrigin(record.headers());
+        levels.get(Math.min(origin.depth(), clocks.getMaxDepth()))
+                .getBuffer(stages.indexOf(stage))
+                .addRecord(record, records.getDefect(), origin.sourceId(), timeMs);
+        stage.getQueue().removeFirst();
+        return TaskExecution.computeUnits(record.serializedValueSize());
+    }
+
+    /** Returns the stream time that every depth will reach. */
+    long findLatestTimeMs() {
+        return levels.stream()
+                .mapToLong(StageLevel::getBufferedTimeMs)
+                .reduce(Math.max(idleTimeMs, clocks.getTimeMs(0)), Math::max);
+    }
+
+    void setIdleTimeMs(long timeMs) {
+        idleTimeMs = timeMs;
+    }
+
+    /** Returns whether {@code record} is of a stage, and can be unprocessed whatever the position is. */
+    boolean mayBeBuffered(RecordId record) {
+        int index = listTopics(stages.stream()).indexOf(record.source());
+        return index >= 0 && record.position() >= getProcessedOffset(index);
+    }
+
+    /** Returns an upper bound of the number of buffered records, and at least 1 while a depth's time is behind. */
+    long getLag() {
+        long lag = 0;
+        for (int index = 0; index < stages.size(); index++) {
+            lag += Math.max(0, stages.get(index).getQueue().getPosition().offset() - getProcessedOffset(index));
+        }
+        return Math.max(lag, levels.stream().anyMatch(StageLevel::isInCycle) ? 1 : 0);
+    }
+
+    private long getProcessedOffset(int stageIndex) {
+        return levels.stream()
+                .mapToLong(level -> level.getProcessedOffset(stageIndex))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    @Nullable
+    Stall findStall() {
+        return levels.stream()
+                .map(StageLevel::findStall)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    void saveAttributes(Map<String, String> attributes) {
+        for (int index = 0; index < stages.size(); index++) {
+            int stageIndex = index;
+            StageOffsets.saveAttribute(
+                    stages.get(index).getTopic(),
+                    levels.stream()
+                            .map(level -> level.getProcessedOffset(stageIndex))
+                            .toList(),
+                    stages.get(index).getQueue().getPosition().offset(),
+                    attributes);
+        }
+    }
+}

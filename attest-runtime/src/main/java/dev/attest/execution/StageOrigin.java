@@ -1,0 +1,47 @@
+package dev.attest.execution;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeader;
+
+/**
+ * The call that wrote a record to a repartition stage, as a header that user code never sees.
+ *
+ * @param depth 1 more than the {@linkplain StreamClocks depth} of that call
+ * @param sourceId equal for the records whose order must be kept: those of one task and one independent input
+ */
+record StageOrigin(int depth, long sourceId) {
+    static final String HEADER_KEY = "attest.source";
+
+    /** The origin of a record without the header. */
+    static final StageOrigin UNKNOWN = new StageOrigin(1, 0);
+
+    private static final byte VERSION = 1;
+    private static final int VALUE_BYTES = 2 + Long.BYTES;
+
+    static StageOrigin create(int depth, int partition, int inputId) {
+        return new StageOrigin(
+                Math.min(depth, Byte.MAX_VALUE), ((partition + 1L) << Integer.SIZE) | Integer.toUnsignedLong(inputId));
+    }
+
+    /** Removes the header from {@code headers}, and returns its content. */
+    static StageOrigin extractOrigin(Headers headers) {
+        Header header = headers.lastHeader(HEADER_KEY);
+        headers.remove(HEADER_KEY);
+        byte[] value = header == null ? null : header.value();
+        return value == null || value.length != VALUE_BYTES || value[0] != VERSION
+                ? UNKNOWN
+                : new StageOrigin(Math.max(1, value[1]), ByteBuffer.wrap(value).getLong(2));
+    }
+
+    Header encodeHeader() {
+        return new RecordHeader(
+                HEADER_KEY,
+                ByteBuffer.allocate(VALUE_BYTES)
+                        .put(VERSION)
+                        .put((byte) depth)
+                        .putLong(sourceId)
+                        .array());
+    }
+}
