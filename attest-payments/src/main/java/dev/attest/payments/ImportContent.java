@@ -1,5 +1,6 @@
 package dev.attest.payments;
 
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,9 @@ public final class ImportContent {
         var unused = scanEntries(value, action);
     }
 
-    /** Returns the offset of the last processed marker, or -1. {@code values} maps a store name and a key to the value. */
-    public static long readMarkerOffset(BiFunction<String, byte[], byte @Nullable []> values) {
-        return ImportLedger.decodeValue(values.apply(ImportLedger.STORE_NAME, ImportLedger.getStoreKey()))
-                .markerOffset();
+    /** Returns the offset and the key of the last processed opening marker, or null. {@code values} maps a store name and a key to the value. */
+    public static Map.@Nullable Entry<Long, byte[]> readLastOpening(BiFunction<String, byte[], byte @Nullable []> values) {
+        return LastOpening.decodeValue(values.apply(ImportLedger.STORE_NAME, LastOpening.getStoreKey()));
     }
 
     private static Scan scanEntries(byte[] value, BiConsumer<byte[], byte[]> idAction) {

@@ -70,7 +70,12 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         batchOffset = record.getOffset();
         byte[] markers = record.getKey();
         if (markers != null) {
-            ImportMarker.decodeMarkers(markers).forEach(openImports::applyMarker);
+            for (ImportMarker marker : ImportMarker.decodeMarkers(markers)) {
+                openImports.applyMarker(marker);
+                if (!marker.equals(ImportMarker.createClosing(marker.importId()))) {
+                    importedTotals.put(LastOpening.getStoreKey(), LastOpening.encodeValue(batchOffset, markers));
+                }
+            }
             updateLedger(ledger -> ledger.withMarkerOffset(batchOffset));
         }
         ImportBatch.visitEntries(record.requireValue(), this);

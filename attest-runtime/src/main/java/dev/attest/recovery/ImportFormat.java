@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowsTest whether a value changes the state
  * @param totalsTest whether a value changes what later results report
  * @param idReader passes each key and ID that a value marks as seen to the consumer
- * @param markerOffsetReader returns the offset of the last processed marker or -1, given values by store name and key
+ * @param openingReader returns the offset and the unique key of the last processed opening marker or null, given values by
+ *     store name and key
  */
 public record ImportFormat(
         Predicate<byte[]> handoverTest,
@@ -23,4 +26,4 @@ public record ImportFormat(
         Predicate<byte[]> rowsTest,
         Predicate<byte[]> totalsTest,
         BiConsumer<byte[], BiConsumer<byte[], byte[]>> idReader,
-        ToLongFunction<BiFunction<String, byte[], byte @Nullable []>> markerOffsetReader) {}
+        Function<BiFunction<String, byte[], byte @Nullable []>, Map.@Nullable Entry<Long, byte[]>> openingReader) {}

@@ -57,7 +57,7 @@ final class PositionPlan {
         TopicPartition input = new TopicPartition(topic, partition);
         boolean isFormer = FormerPositions.isFormer(position);
         if (FormerPositions.isUndecided(position)) {
-            checkImportOffset(input, target.offset());
+            checkImportOffset(input, target.offset(), keepsOffsets);
         }
         TaskResults task = isFormer || isUncertain ? findResults() : null;
         if (task != null && !task.input().equals(input)) {
@@ -144,11 +144,11 @@ final class PositionPlan {
         return task;
     }
 
-    private void checkImportOffset(TopicPartition input, long offset) {
+    private void checkImportOffset(TopicPartition input, long offset, boolean keepsOffsets) {
         TaskImports imports = TaskImports.findImports(log, partition, progress);
         if (imports != null && imports.partition().equals(input) && policy.equals(ResultPolicy.EXACT)) {
             requireAcceptance(
-                    imports.matchesMirrorOffset(offset, last),
+                    imports.matchesMirrorOffset(offset, last, keepsOffsets),
                     "offset " + offset + " of " + input.topic()
                             + " can skip or repeat imported rows. Give the record that had offset "
                             + FormerPositions.getOffset(progress, input.topic())

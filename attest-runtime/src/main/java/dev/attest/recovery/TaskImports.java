@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.HandoverState;
@@ -95,40 +97,40 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
     }
 
     /**
-     * Returns false if the markers of a mirror contradict {@code offset} as the position, or fit another one too. The
-     * last one before it must have the distance from it that the state at {@code last} records.
+     * Returns whether {@code offset} of a mirror is certain to skip no unread record. Either the last opening marker that
+     * the state at {@code last} has processed has its former distance from it, or no record before it has an effect.
+     *
+     * @param keepsOffsets whether the operator states that the offsets are unchanged, which only a contradiction overrules
      */
-    boolean matchesMirrorOffset(long offset, CommitHeader last) {
-        RecordSummary marker =
-                createReader(record -> record.key() != null).openTail(offset).findRecord(0);
-        if (marker != null && offset > getOffset()) {
-            return false;
+    boolean matchesMirrorOffset(long offset, CommitHeader last, boolean keepsOffsets) {
+        Map.Entry<Long, byte[]> opening = findLastOpening(last);
+        if (opening != null && opening.getKey() < getOffset()) {
+            long expectedOffset = offset - (getOffset() - opening.getKey());
+            List<RecordSummary> copies = createReader(record -> Arrays.equals(record.key(), opening.getValue()))
+                    .readRecords(0, Long.MAX_VALUE, Integer.MAX_VALUE);
+            if (!copies.isEmpty() || expectedOffset >= InputProbe.getOffsets(log, partition).start()) {
+                return copies.stream().anyMatch(copy -> copy.inputOffset() == expectedOffset);
+            }
         }
-        AtomicLong processedOffset = new AtomicLong(-1);
+        Predicate<byte[]> hasEffect = format.rowsTest().or(format.handoverTest());
+        return keepsOffsets
+                || createReader(record -> record.key() != null || (record.value() != null && hasEffect.test(record.value())))
+                        .readRecords(0, offset, 1)
+                        .isEmpty();
+    }
+
+    private Map.@Nullable Entry<Long, byte[]> findLastOpening(CommitHeader last) {
+        AtomicReference<Map.@Nullable Entry<Long, byte[]>> opening = new AtomicReference<>();
         log.getSource()
                 .readCommits(
                         partition.partition(),
                         last.rebuildStart().offset(),
                         0,
                         ChangelogSource.UnreadableRecords.SKIP,
-                        commit -> {
-                            long written = format.markerOffsetReader()
-                                    .applyAsLong((store, key) -> KeyValueReplay.findWrittenValue(commit, store, key));
-                            processedOffset.set(written < 0 ? processedOffset.get() : written);
-                        });
-        if (processedOffset.get() < 0 || processedOffset.get() >= getOffset()) {
-            return true;
-        }
-        long expectedOffset = offset - (getOffset() - processedOffset.get());
-        boolean isConsistent = marker == null
-                ? expectedOffset < InputProbe.getOffsets(log, partition).start()
-                : marker.inputOffset() == expectedOffset;
-        // A mirror lowers offsets, so any marker up to processedOffset could be the processed one.
-        return isConsistent
-                && (offset == getOffset()
-                        || createReader(record -> record.key() != null && record.offset() != expectedOffset)
-                                .readRecords(0, processedOffset.get() + 1, 1)
-                                .isEmpty());
+                        commit -> Optional.ofNullable(format.openingReader()
+                                        .apply((store, key) -> KeyValueReplay.findWrittenValue(commit, store, key)))
+                                .ifPresent(opening::set));
+        return opening.get();
     }
 
     private boolean hasUnreadValue(Predicate<byte[]> test) {

@@ -140,7 +140,7 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
                         ImportContent::hasRows,
                         ImportContent::hasTotals,
                         ImportContent::visitIds,
-                        ImportContent::readMarkerOffset),
+                        ImportContent::readLastOpening),
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,

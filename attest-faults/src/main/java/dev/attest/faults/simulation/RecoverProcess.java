@@ -179,7 +179,7 @@ final class RecoverProcess implements RecoveryEnvironment {
                         ImportContent::hasRows,
                         ImportContent::hasTotals,
                         ImportContent::visitIds,
-                        ImportContent::readMarkerOffset),
+                        ImportContent::readLastOpening),
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -254,6 +255,14 @@ class ResultAlignmentTest extends RecoveryTestBase {
 
         assertThat(countResultsOfOneMoreInput()).isZero();
         assertThat(readLastHaltReason()).contains("another status");
+
+        stopWorker();
+        runAction(Repin::unpinWindows);
+        workload.setWindowFactor(1);
+        machine.setEnabled(true);
+        runFor(30_000);
+        runWithCrashes(olderDisk, RecoveryTestBase::resumeTask);
+        runAndCheckResults();
     }
 
     @Test
@@ -275,9 +284,9 @@ class ResultAlignmentTest extends RecoveryTestBase {
             assertThatThrownBy(() -> move.accept(offset), "offset %d", offset)
                     .hasMessageContaining("skip or repeat imported rows");
         }
-        // The opening marker of the second import could also be the processed one.
-        environment.getPartition(getImportTopic(), 0).loseTail(3);
-        move.accept(3);
+        // The mirror lacks the processed import's first marker, so its records could also be those of a later import.
+        assertThatThrownBy(() -> move.accept(3)).hasMessageContaining("--results-match");
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), 3L), false, new ResultPolicy(false, false, true)));
         runAction(RecoveryTestBase::setCopiesAside);
         runAction(moveInput(readTopic(OUTPUT).size()));
         runAction(RecoveryTestBase::resumeTask);
@@ -285,7 +294,6 @@ class ResultAlignmentTest extends RecoveryTestBase {
     }
 
     @Test
-    @KnownBug("refusal of the former import offset")
     void mirrorRefusesTheFormerImportOffsetAfterAnotherMarker() {
         appendImportOfThreeBatches();
         machine.setEnabled(true);
@@ -303,6 +311,33 @@ class ResultAlignmentTest extends RecoveryTestBase {
 
         assertThat(refusal).as("refusal of the former import offset").isNotNull();
         assertThat(refusal).hasMessageContaining("skip or repeat imported rows");
+    }
+
+    /** Each import has three records and the same ID. The task has processed two of four imports. */
+    @ParameterizedTest
+    @CsvSource({"0,6", "3,3", "6,0"})
+    void mirrorAcceptsOnlyTheImportOffsetThatTheOpeningMarkerProves(int shift, long expectedOffset) {
+        for (int index = 0; index < 4; index++) {
+            if (index == 2) {
+                machine.setEnabled(true);
+                runFor(20_000);
+                stopWorker();
+            }
+            appendImport(ImportMarker.createOpening(1, index).encodeKey(), new ImportBatch());
+            appendImport(null, new ImportBatch());
+            appendImport(ImportMarker.createClosing(1).encodeKey(), new ImportBatch());
+        }
+        environment.getPartition(getImportTopic(), 0).deleteBefore(shift);
+        mirrorTopic(getImportTopic(), 100);
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+        LongConsumer move = offset -> runAction(log ->
+                MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), offset), false, ResultPolicy.EXACT));
+
+        LongStream.rangeClosed(0, 12 - shift)
+                .filter(offset -> offset != expectedOffset)
+                .forEach(offset -> assertThatThrownBy(() -> move.accept(offset), "offset %d", offset)
+                        .hasMessageContaining("skip or repeat imported rows"));
+        move.accept(expectedOffset);
     }
 
     @Test
