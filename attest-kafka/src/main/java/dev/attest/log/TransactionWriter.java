@@ -38,6 +38,12 @@ public interface TransactionWriter extends AutoCloseable {
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks);
 
+    /**
+     * Writes {@code records} in the transaction of the next {@link #commit}, which has a record in each of their partitions
+     * and no output index. This call counts as one in flight, and a failure makes the writer unusable.
+     */
+    CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records);
+
     /** Commits a transaction without output indexes. */
     default CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs, List<ProducerRecord<byte[], byte[]>> changelogRecords) {

@@ -57,6 +57,11 @@ public final class Session {
         return producers.getNextWriter().commit(outputs, changelogRecords);
     }
 
+    /** See {@link dev.attest.log.TransactionWriter#appendRecords}. After a failure the caller ends the session. */
+    public CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records) {
+        return producers.getNextWriter().appendRecords(records);
+    }
+
     /** Like {@link #commit}, for the repair of {@code tear}. */
     public CompletableFuture<?> commitRepair(Tear tear) {
         return producers.getNextWriter().commit(tear.outputs(), tear.parts(), List.of(tear.describeOutputs()));
@@ -79,8 +84,7 @@ public final class Session {
     }
 
     /** Returns why the session has ended or failed to start, or null. */
-    @Nullable
-    String pollEndReason() {
+    public @Nullable String pollEndReason() {
         String failure = producers.getFailure();
         if (failure != null) {
             end("initialization failed: " + failure);

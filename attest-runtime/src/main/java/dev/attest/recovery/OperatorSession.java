@@ -1,5 +1,9 @@
 package dev.attest.recovery;
 
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.Tear;
@@ -57,7 +61,11 @@ final class OperatorSession implements AutoCloseable {
         changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
         Log writingLog = log.getWritingLog();
         session = new Session(createId(), writingLog, log.getScheduling());
-        log.waitUntil("a transactional producer", session::isReady);
+        log.waitUntil("a transactional producer", () -> session.isReady() || session.pollEndReason() != null);
+        if (session.hasEnded()) {
+            throw new IllegalStateException("the transactional producer's " + session.pollEndReason()
+                    + ". If the brokers refuse its timeout, set producer.transaction.timeout.ms in --config");
+        }
         HaltedTasks view = new HaltedTasks(log.getControl(), new WorkerId(createId(), createId()));
         OwnershipContext context =
                 new OwnershipContext(view.operator(), view, log.getControlWriter(), new Fencer(writingLog));
@@ -166,26 +174,33 @@ final class OperatorSession implements AutoCloseable {
 
     /** Commits {@code records} in one transaction. */
     void commit(List<CommitRecord> records) {
+        commitRecords(records::forEach);
+    }
+
+    /** Commits the records that {@code source} passes to its argument in one transaction. The heap holds two at a time. */
+    void commitRecords(Consumer<Consumer<CommitRecord>> source) {
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
+        List<ProducerRecord<byte[], byte[]>> unsentParts = new ArrayList<>();
         try {
-            long[] offsets = log.getEnvironment()
-                    .getScheduling()
-                    .waitForResult(
-                            "a commit to " + changelog,
-                            COMMIT_TIMEOUT,
-                            session.commit(
-                                    List.of(),
-                                    records.stream()
-                                            .flatMap(record ->
-                                                    Participant.encodeRecord(record, changelog, maxPartBytes).stream())
-                                            .toList()));
+            source.accept(record -> {
+                if (!unsentParts.isEmpty()) {
+                    var unused = waitForWriter(session.appendRecords(List.copyOf(unsentParts)));
+                    unsentParts.clear();
+                }
+                unsentParts.addAll(Participant.encodeRecord(record, changelog, maxPartBytes));
+            });
+            long[] offsets = waitForWriter(session.commit(List.of(), unsentParts));
             // The next command must see it, although its marker follows the confirmation.
             log.findLastCommit(changelog.partition(), offsets[offsets.length - 1] + 1);
         } catch (RuntimeException e) {
             session.end("the transaction failed");
             throw e;
         }
+    }
+
+    private <T> T waitForWriter(CompletableFuture<T> result) {
+        return log.getEnvironment().getScheduling().waitForResult("a commit to " + changelog, COMMIT_TIMEOUT, result);
     }
 
     /** Deletes the changelog before this session's barrier. Requires a committed rebuild start at that offset. */

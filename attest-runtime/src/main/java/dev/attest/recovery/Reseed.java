@@ -168,9 +168,7 @@ public final class Reseed {
 
     /** Commits the whole state of {@code store}, which is that at {@code source}, with {@code progress}. */
     static void commitState(OperatorSession session, TaskStore store, CommitHeader source, InputProgress progress) {
-        List<CommitRecord> records = new ArrayList<>();
-        store.exportState(session.createChain(source), progress, RECORD_BYTES, records::add);
-        session.commit(records);
+        session.commitRecords(records -> store.exportState(session.createChain(source), progress, RECORD_BYTES, records));
     }
 
     /** A position without a topic ID belongs to the inputs that were pinned together with its disk's changelog. */

@@ -97,8 +97,8 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
     }
 
     /**
-     * Returns whether {@code offset} of a mirror is certain to skip no unread record. Either the last opening marker that
-     * the state at {@code last} has processed has its former distance from it, or no record before it has an effect.
+     * Returns whether {@code offset} of a mirror is certain to be the position. Either the last opening marker that
+     * the state at {@code last} has processed has its former distance from it, or the mirror has no record with an effect.
      *
      * @param keepsOffsets whether the operator states that the offsets are unchanged, which only a contradiction overrules
      */
@@ -115,7 +115,7 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
         Predicate<byte[]> hasEffect = format.rowsTest().or(format.handoverTest());
         return keepsOffsets
                 || createReader(record -> record.key() != null || (record.value() != null && hasEffect.test(record.value())))
-                        .readRecords(0, offset, 1)
+                        .readRecords(0, Long.MAX_VALUE, 1)
                         .isEmpty();
     }
 

@@ -52,6 +52,11 @@ final class FakeWriter implements TransactionWriter {
     }
 
     @Override
+    public CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records) {
+        throw new UnsupportedOperationException("a worker writes each transaction in one call");
+    }
+
+    @Override
     public boolean isNearLastEpoch() {
         return isNearLastEpoch;
     }

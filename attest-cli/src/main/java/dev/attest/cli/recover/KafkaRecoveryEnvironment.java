@@ -1,5 +1,10 @@
 package dev.attest.cli.recover;
 
+import java.util.Objects;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.common.errors.ApiException;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
@@ -41,6 +46,10 @@ import org.apache.kafka.common.utils.Utils;
 /** Runs the recovery actions on a Kafka cluster and the local file system. */
 final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
     private static final long MEMORY_BUDGET_BYTES = 256 << 20;
+    private static final int BROKER_SETTINGS_TIMEOUT_MS = 15_000;
+
+    /** Kafka's default of {@code transaction.max.timeout.ms}. */
+    private static final int DEFAULT_MAX_TRANSACTION_TIMEOUT_MS = 900_000;
 
     private final ConnectionOptions connection;
     private final AttestConfig config;
@@ -65,7 +74,25 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
 
     @Override
     public Log connectForWriting(Topics topics) {
-        return KafkaLog.connectForWriting(config, topics);
+        Map<String, Object> settings = connection.readSettings();
+        settings.put("producer." + ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, fetchTransactionTimeoutMs());
+        return KafkaLog.connectForWriting(AttestConfig.of(settings), topics);
+    }
+
+    /** Returns the longest timeout that all brokers accept, since one transaction can hold a task's whole state. */
+    private int fetchTransactionTimeoutMs() {
+int assumedMs = (Integer) config.getProducerSettings().getOrDefault(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, DEFAULT_MAX_TRANSACTION_TIMEOUT_MS);
+        List<ConfigResource> brokers = callAdmin(admin -> admin.describeCluster().nodes()).stream()
+                .map(node -> new ConfigResource(ConfigResource.Type.BROKER, node.idString()))
+                .toList();
+        try {
+            return callAdmin(admin -> admin.describeConfigs(brokers, new DescribeConfigsOptions().timeoutMs(BROKER_SETTINGS_TIMEOUT_MS)).all()).values().stream()
+                    .map(broker -> broker.get("transaction.max.timeout.ms"))
+ .filter(Objects::nonNull).mapToInt(entry -> Integer.parseInt(entry.value())).min().orElse(assumedMs);
+        } catch (ApiException e) {
+            // The documented ACLs do not include the brokers' settings, and a broker can be unreachable.
+            return assumedMs;
+        }
     }
 
     @Override

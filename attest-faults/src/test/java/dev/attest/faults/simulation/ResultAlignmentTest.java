@@ -315,7 +315,7 @@ class ResultAlignmentTest extends RecoveryTestBase {
 
     /** Each import has three records and the same ID. The task has processed two of four imports. */
     @ParameterizedTest
-    @CsvSource({"0,6", "3,3", "6,0"})
+    @CsvSource({"0,6", "2,4", "3,3"})
     void mirrorAcceptsOnlyTheImportOffsetThatTheOpeningMarkerProves(int shift, long expectedOffset) {
         for (int index = 0; index < 4; index++) {
             if (index == 2) {

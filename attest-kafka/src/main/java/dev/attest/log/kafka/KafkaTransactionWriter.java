@@ -129,6 +129,17 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     }
 
     @Override
+    public CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records) {
+        return Futures.translateFailure(
+                "write to a transaction",
+                () -> submit(() -> {
+                    waitForPreviousTransaction();
+                    Objects.requireNonNull(producer).appendRecords(records);
+                    return true;
+                }));
+    }
+
+    @Override
     public boolean isNearLastEpoch() {
         Commit commit = lastCommit;
         return commit != null && commit.isNearLastEpoch();

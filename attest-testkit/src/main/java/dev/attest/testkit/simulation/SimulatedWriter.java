@@ -70,6 +70,28 @@ final class SimulatedWriter implements TransactionWriter {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks) {
+        if (lastCommit != null && lastCommit.append != null) {
+            lastCommit.addRecords(changelogRecords, null);
+            return lastCommit.result;
+        }
+        return startCommit(outputs, changelogRecords, tasks, null);
+    }
+
+    @Override
+    public CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records) {
+        CompletableFuture<Boolean> append = new CompletableFuture<>();
+        if (lastCommit == null || lastCommit.append == null) {
+            return CompletableFuture.anyOf(append, startCommit(List.of(), records, List.of(), append));
+        }
+        lastCommit.addRecords(records, append);
+        return CompletableFuture.anyOf(append, lastCommit.result);
+    }
+
+    private CompletableFuture<long[]> startCommit(
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            List<TaskOutputs> tasks,
+            @Nullable CompletableFuture<Boolean> append) {
         if ((changelogRecords.isEmpty() && tasks.isEmpty()) || (lastCommit != null && !lastCommit.result.isDone())) {
             throw new IllegalStateException("a commit needs a changelog record, and the outcome of its predecessor");
         }
@@ -77,7 +99,8 @@ final class SimulatedWriter implements TransactionWriter {
             return CompletableFuture.failedFuture(new LogException("the writer is closed or has failed", null));
         }
         lastCommit = new Commit(lastCommit == null ? 0 : lastCommit.number + 1, outputs, changelogRecords, tasks);
-        lastCommit.start();
+        lastCommit.append = append;
+lastCommit.start();
         return lastCommit.result;
     }
 
@@ -106,8 +129,11 @@ final class SimulatedWriter implements TransactionWriter {
         private final List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
         private final List<TaskOutputs> tasks;
         private final long number;
-        private final int outputCount;
-        private final int changelogCount;
+        private int outputCount;
+        private int changelogCount;
+
+        /** Completes instead of the commit request, when the records so far are acknowledged. */
+        private @Nullable CompletableFuture<Boolean> append;
         private final int coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
         private final Map<TopicPartition, Long> firstOffsets = new LinkedHashMap<>();
         private final Map<TopicPartition, Long> lastOffsets = new LinkedHashMap<>();
@@ -130,6 +156,17 @@ final class SimulatedWriter implements TransactionWriter {
                             ? new ProducerRecord<>(record.topic(), record.partition(), record.key(), record.value())
                             : record));
             records.addAll(indexer.createIndexes(listIndexedTasks(), coordinatorEpoch));
+        }
+
+        /** Continues a transaction without outputs. The result has the offsets of the last call's records. */
+        void addRecords(List<ProducerRecord<byte[], byte[]>> changelog, @Nullable CompletableFuture<Boolean> nextAppend) {
+            append = nextAppend;
+            outputCount = records.size();
+            changelogCount = changelog.size();
+            records.addAll(changelog);
+            if (!result.isDone()) {
+                start();
+            }
         }
 
         /** Sends the records that were added since the last call. */
@@ -204,6 +241,10 @@ final class SimulatedWriter implements TransactionWriter {
         }
 
         private void sendCommitRequest() {
+ if (append != null) {
+append.complete(true);
+return;
+}
             if (records.addAll(indexer.createCorrections(listIndexedTasks(), coordinatorEpoch, firstOffsets))) {
                 start();
                 return;

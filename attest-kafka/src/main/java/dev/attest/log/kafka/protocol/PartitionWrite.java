@@ -28,6 +28,11 @@ final class PartitionWrite {
         unacknowledged = new ArrayDeque<>(batches);
     }
 
+    /** Makes {@link #getOffset} also know the first record of {@code earlier}, which this write continues. */
+    void inheritFirstOffset(PartitionWrite earlier) {
+        offsetsBySequence.put(0, earlier.getOffset(0));
+    }
+
     boolean isComplete() {
         return unacknowledged.isEmpty();
     }

@@ -67,6 +67,9 @@ public final class TransactionalProducer implements AutoCloseable {
     private final ReceiptSink receiptSink;
     private final OutputIndexer indexer = new OutputIndexer(MAX_SEARCH_DISTANCE);
     private final Set<TopicPartition> addedPartitions = new HashSet<>();
+    /** The last write of {@link #appendRecords} to each partition in the open transaction. */
+    private final Map<TopicPartition, PartitionWrite> appendedWrites = new HashMap<>();
+
     private @Nullable ProducerEpoch epoch;
     private long replicationNanos;
     private volatile boolean isPublishingReceipts;
@@ -197,6 +200,16 @@ public final class TransactionalProducer implements AutoCloseable {
         }
     }
 
+    /** Blocks until {@code records} are in the transaction. The next {@link #commit} has a record in each of their partitions. */
+    public void appendRecords(List<ProducerRecord<byte[], byte[]>> records) throws InterruptedException {
+        ProducerEpoch current = takeEpoch();
+        Map<TopicPartition, PartitionWrite> writes =
+                encodeWrites(PackedRecords.concatenate(List.of(records)), current, appendedWrites);
+        sender.sendAll(writes.values());
+        appendedWrites.putAll(writes);
+        epoch = current;
+    }
+
     /**
      * Blocks until the transaction is committed. It has begun or has at least one record. Each record names its
      * partition. {@code requestedAtMs} is the start of its {@link Timings}.
@@ -212,7 +225,8 @@ public final class TransactionalProducer implements AutoCloseable {
         long startMs = BrokerConnections.getNowMs();
         List<ProducerRecord<byte[], byte[]>> indexes = indexer.createIndexes(tasks, coordinatorEpoch);
         Map<TopicPartition, PartitionWrite> writes =
-                encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, Map.of());
+                encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, appendedWrites);
+appendedWrites.clear();
         long encodedMs = BrokerConnections.getNowMs();
         if (hasSeveralLeaders(writes.keySet())) {
             addPartitions(current, writes.keySet());
@@ -358,10 +372,11 @@ public final class TransactionalProducer implements AutoCloseable {
                     config.getInt(ProducerConfig.BATCH_SIZE_CONFIG), batchLimits.applyAsInt(partition.topic()));
             PartitionWrite earlier = earlierWrites.get(partition);
             int firstSequence = earlier == null ? 0 : earlier.recordCount;
-            writes.put(
-                    partition,
-                    new PartitionWrite(
-                            partition, encoder.encodeBatches(spans, transaction, maxBatchBytes, firstSequence)));
+            PartitionWrite write = new PartitionWrite(partition, encoder.encodeBatches(spans, transaction, maxBatchBytes, firstSequence));
+            if (earlier != null) {
+                write.inheritFirstOffset(earlier);
+            }
+            writes.put(partition, write);
         });
         return writes;
     }
