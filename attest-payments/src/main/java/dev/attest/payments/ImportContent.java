@@ -35,7 +35,8 @@ public final class ImportContent {
     }
 
     /** Returns the offset and the key of the last processed opening marker, or null. {@code values} maps a store name and a key to the value. */
-    public static Map.@Nullable Entry<Long, byte[]> readLastOpening(BiFunction<String, byte[], byte @Nullable []> values) {
+    public static Map.@Nullable Entry<Long, byte[]> readLastOpening(
+            BiFunction<String, byte[], byte @Nullable []> values) {
         return LastOpening.decodeValue(values.apply(ImportLedger.STORE_NAME, LastOpening.getStoreKey()));
     }
 

@@ -18,7 +18,10 @@ final class LastOpening {
     }
 
     static byte[] encodeValue(long offset, byte[] markerKey) {
-        return ByteBuffer.allocate(Long.BYTES + markerKey.length).putLong(offset).put(markerKey).array();
+        return ByteBuffer.allocate(Long.BYTES + markerKey.length)
+                .putLong(offset)
+                .put(markerKey)
+                .array();
     }
 
     static Map.@Nullable Entry<Long, byte[]> decodeValue(byte @Nullable [] value) {

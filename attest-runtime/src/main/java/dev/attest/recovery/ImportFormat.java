@@ -1,11 +1,10 @@
 package dev.attest.recovery;
 
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

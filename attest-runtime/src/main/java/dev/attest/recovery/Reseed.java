@@ -2,7 +2,6 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
 import dev.attest.store.InputPosition;
@@ -13,7 +12,6 @@ import dev.attest.store.TaskReport;
 import dev.attest.store.TaskStore;
 import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -168,7 +166,8 @@ public final class Reseed {
 
     /** Commits the whole state of {@code store}, which is that at {@code source}, with {@code progress}. */
     static void commitState(OperatorSession session, TaskStore store, CommitHeader source, InputProgress progress) {
-        session.commitRecords(records -> store.exportState(session.createChain(source), progress, RECORD_BYTES, records));
+        session.commitRecords(
+                records -> store.exportState(session.createChain(source), progress, RECORD_BYTES, records));
     }
 
     /** A position without a topic ID belongs to the inputs that were pinned together with its disk's changelog. */

@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.HandoverState;
@@ -14,8 +12,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -108,13 +108,15 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
             long expectedOffset = offset - (getOffset() - opening.getKey());
             List<RecordSummary> copies = createReader(record -> Arrays.equals(record.key(), opening.getValue()))
                     .readRecords(0, Long.MAX_VALUE, Integer.MAX_VALUE);
-            if (!copies.isEmpty() || expectedOffset >= InputProbe.getOffsets(log, partition).start()) {
+            if (!copies.isEmpty()
+                    || expectedOffset >= InputProbe.getOffsets(log, partition).start()) {
                 return copies.stream().anyMatch(copy -> copy.inputOffset() == expectedOffset);
             }
         }
         Predicate<byte[]> hasEffect = format.rowsTest().or(format.handoverTest());
         return keepsOffsets
-                || createReader(record -> record.key() != null || (record.value() != null && hasEffect.test(record.value())))
+                || createReader(record ->
+                                record.key() != null || (record.value() != null && hasEffect.test(record.value())))
                         .readRecords(0, Long.MAX_VALUE, 1)
                         .isEmpty();
     }

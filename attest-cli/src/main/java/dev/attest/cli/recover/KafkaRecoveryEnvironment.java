@@ -1,10 +1,5 @@
 package dev.attest.cli.recover;
 
-import java.util.Objects;
-import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import org.apache.kafka.common.errors.ApiException;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
@@ -33,14 +28,19 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.utils.Utils;
 
 /** Runs the recovery actions on a Kafka cluster and the local file system. */
@@ -81,14 +81,24 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
 
     /** Returns the longest timeout that all brokers accept, since one transaction can hold a task's whole state. */
     private int fetchTransactionTimeoutMs() {
-int assumedMs = (Integer) config.getProducerSettings().getOrDefault(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, DEFAULT_MAX_TRANSACTION_TIMEOUT_MS);
-        List<ConfigResource> brokers = callAdmin(admin -> admin.describeCluster().nodes()).stream()
+        int assumedMs = (Integer) config.getProducerSettings()
+                .getOrDefault(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, DEFAULT_MAX_TRANSACTION_TIMEOUT_MS);
+        List<ConfigResource> brokers = callAdmin(
+                        admin -> admin.describeCluster().nodes())
+                .stream()
                 .map(node -> new ConfigResource(ConfigResource.Type.BROKER, node.idString()))
                 .toList();
         try {
-            return callAdmin(admin -> admin.describeConfigs(brokers, new DescribeConfigsOptions().timeoutMs(BROKER_SETTINGS_TIMEOUT_MS)).all()).values().stream()
+            return callAdmin(admin -> admin.describeConfigs(
+                                    brokers, new DescribeConfigsOptions().timeoutMs(BROKER_SETTINGS_TIMEOUT_MS))
+                            .all())
+                    .values()
+                    .stream()
                     .map(broker -> broker.get("transaction.max.timeout.ms"))
- .filter(Objects::nonNull).mapToInt(entry -> Integer.parseInt(entry.value())).min().orElse(assumedMs);
+                    .filter(Objects::nonNull)
+                    .mapToInt(entry -> Integer.parseInt(entry.value()))
+                    .min()
+                    .orElse(assumedMs);
         } catch (ApiException e) {
             // The documented ACLs do not include the brokers' settings, and a broker can be unreachable.
             return assumedMs;

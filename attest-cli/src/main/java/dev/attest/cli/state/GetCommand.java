@@ -14,6 +14,7 @@ import dev.attest.control.Agreement;
 import dev.attest.control.CandidateSet;
 import dev.attest.control.ControlView;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
@@ -151,6 +152,10 @@ public final class GetCommand implements Callable<Integer> {
         CommittedRecord last = source.findConfirmedCommit(partition);
         changelog.checkLogStart(logStart, last == null ? null : last.record().getHeader());
         if (last != null) {
+            if (ReplayExpectation.isPending(last.record().getHeader().progress())) {
+                throw new IllegalStateException("task " + partition
+                        + " has not reproduced the results of its lost commits. See docs/runbook.md");
+            }
             ChainCheck chain = new ChainCheck(changelog.partition(), null);
             source.readCommits(partition, KeyValueReplay.findStartOffset(last.record()), last.offset() + 1, commit -> {
                 chain.accept(commit);

@@ -1,13 +1,11 @@
 package dev.attest.faults.simulation;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.execution.HandoverState;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.ProducerRecords;
@@ -33,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -286,7 +285,8 @@ class ResultAlignmentTest extends RecoveryTestBase {
         }
         // The mirror lacks the processed import's first marker, so its records could also be those of a later import.
         assertThatThrownBy(() -> move.accept(3)).hasMessageContaining("--results-match");
-        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), 3L), false, new ResultPolicy(false, false, true)));
+        runAction(log -> MoveInput.movePositions(
+                log, PARTITIONS, Map.of(getImportTopic(), 3L), false, new ResultPolicy(false, false, true)));
         runAction(RecoveryTestBase::setCopiesAside);
         runAction(moveInput(readTopic(OUTPUT).size()));
         runAction(RecoveryTestBase::resumeTask);

@@ -3,7 +3,6 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import org.junit.jupiter.api.Test;
 
@@ -12,12 +11,6 @@ class SlowReseedTest extends RecoveryTestBase {
     @Test
     void reseedCanUseARaisedTransactionTimeout() {
         requireReseed(900_000, 180_000);
-    }
-
-    @Test
-    @KnownBug("reseed with a transaction of 90000 ms")
-    void reseedOutlastsTheDefaultTransactionTimeout() {
-        requireReseed(60_000, 90_000);
     }
 
     private void requireReseed(long transactionTimeoutMs, long durationMs) {

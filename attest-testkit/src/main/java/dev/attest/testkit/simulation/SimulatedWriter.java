@@ -100,7 +100,7 @@ final class SimulatedWriter implements TransactionWriter {
         }
         lastCommit = new Commit(lastCommit == null ? 0 : lastCommit.number + 1, outputs, changelogRecords, tasks);
         lastCommit.append = append;
-lastCommit.start();
+        lastCommit.start();
         return lastCommit.result;
     }
 
@@ -134,6 +134,7 @@ lastCommit.start();
 
         /** Completes instead of the commit request, when the records so far are acknowledged. */
         private @Nullable CompletableFuture<Boolean> append;
+
         private final int coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
         private final Map<TopicPartition, Long> firstOffsets = new LinkedHashMap<>();
         private final Map<TopicPartition, Long> lastOffsets = new LinkedHashMap<>();
@@ -159,7 +160,8 @@ lastCommit.start();
         }
 
         /** Continues a transaction without outputs. The result has the offsets of the last call's records. */
-        void addRecords(List<ProducerRecord<byte[], byte[]>> changelog, @Nullable CompletableFuture<Boolean> nextAppend) {
+        void addRecords(
+                List<ProducerRecord<byte[], byte[]>> changelog, @Nullable CompletableFuture<Boolean> nextAppend) {
             append = nextAppend;
             outputCount = records.size();
             changelogCount = changelog.size();
@@ -241,10 +243,10 @@ lastCommit.start();
         }
 
         private void sendCommitRequest() {
- if (append != null) {
-append.complete(true);
-return;
-}
+            if (append != null) {
+                append.complete(true);
+                return;
+            }
             if (records.addAll(indexer.createCorrections(listIndexedTasks(), coordinatorEpoch, firstOffsets))) {
                 start();
                 return;

@@ -224,9 +224,9 @@ public final class TransactionalProducer implements AutoCloseable {
         ProducerEpoch current = takeEpoch();
         long startMs = BrokerConnections.getNowMs();
         List<ProducerRecord<byte[], byte[]>> indexes = indexer.createIndexes(tasks, coordinatorEpoch);
-        Map<TopicPartition, PartitionWrite> writes =
-                encodeWrites(PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, appendedWrites);
-appendedWrites.clear();
+        Map<TopicPartition, PartitionWrite> writes = encodeWrites(
+                PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, appendedWrites);
+        appendedWrites.clear();
         long encodedMs = BrokerConnections.getNowMs();
         if (hasSeveralLeaders(writes.keySet())) {
             addPartitions(current, writes.keySet());
@@ -372,7 +372,8 @@ appendedWrites.clear();
                     config.getInt(ProducerConfig.BATCH_SIZE_CONFIG), batchLimits.applyAsInt(partition.topic()));
             PartitionWrite earlier = earlierWrites.get(partition);
             int firstSequence = earlier == null ? 0 : earlier.recordCount;
-            PartitionWrite write = new PartitionWrite(partition, encoder.encodeBatches(spans, transaction, maxBatchBytes, firstSequence));
+            PartitionWrite write = new PartitionWrite(
+                    partition, encoder.encodeBatches(spans, transaction, maxBatchBytes, firstSequence));
             if (earlier != null) {
                 write.inheritFirstOffset(earlier);
             }
