@@ -12,10 +12,10 @@ public final class PaymentResults {
     public static final Set<String> STORE_NAMES =
             Set.of("seen-ids", Payments.TOTALS.name(), Payments.IMPORTED_TOTALS.name());
 
-    /** Matches each value of {@link ResultWriter}. The group {@code removed} matches an operator's rejection, {@code misrouted} a partitioner's. */
+    /** Matches each value of {@link ResultWriter}. The group {@code removed} matches an operator's rejection. */
     public static final Pattern RESULT_PATTERN = Pattern.compile(
             "\\{\"status\":\"(?:(?<duplicate>duplicate)|\\w+)\",(?:\"payment_id\":\"(?<id>.*)\",\"currency\":\"\\w+\",\"total_minor\":-?\\d+,\"payment_count\":-?\\d+"
-                    + "|\"reason\":\"(?:(?<removed>.*by an operator)|(?<misrouted>the merchant is misrouted.*)|.*)\"),\"partition\":(?<partition>\\d{1,9}),\"offset\":(?<offset>\\d{1,18})}",
+                    + "|\"reason\":\"(?:(?<removed>.*by an operator)|.*)\"),\"partition\":(?<partition>\\d{1,9}),\"offset\":(?<offset>\\d{1,18})}",
             Pattern.DOTALL);
 
     private static final String TOTAL_FIELD = ",\"total_minor\":";

@@ -26,17 +26,6 @@ public record RestoredTotal(
         return new RestoredTotal(partition, row.total(), imported.findOpening(), imported.isOpeningKnown());
     }
 
-    /** Returns the total of {@code row} with the opening balance of its backup instead of one that was imported since. */
-    public static Total computeTotalWithoutImports(CommittedState state, MerchantTotal row) {
-        ImportedTotal imported = readImportedTotal(state, row);
-        try {
-            return new ImportedTotal(null, imported.restoredTotals()).replaceContribution(row.total(), imported);
-        } catch (ArithmeticException e) {
-            // No result has reported a total that overflows.
-            return row.total();
-        }
-    }
-
     private static ImportedTotal readImportedTotal(CommittedState state, MerchantTotal row) {
         return ImportedTotal.decodeValue(state.getKeyValueStore(Payments.IMPORTED_TOTALS)
                 .get(TotalKeys.encodeKey(

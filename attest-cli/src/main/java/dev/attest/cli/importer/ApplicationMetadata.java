@@ -1,5 +1,7 @@
 package dev.attest.cli.importer;
 
+import java.util.Collections;
+import java.util.UUID;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.Agreement;
@@ -49,6 +51,18 @@ record ApplicationMetadata(ControlView control) {
                 .mapToLong(StoreDefinition::windowSeconds)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns whether both applications have pinned the same ID of {@code topic}. */
+    boolean sharesTopic(ApplicationMetadata other, String topic) {
+        return !Collections.disjoint(listPinnedIds(topic), other.listPinnedIds(topic));
+    }
+
+    private List<UUID> listPinnedIds(String topic) {
+        return control.getIdentities().stream()
+                .flatMap(identity -> Stream.ofNullable(identity.topics().get(topic)))
+                .map(ControlRecord.PinnedTopic::id)
+                .toList();
     }
 
     /** Returns nothing for workers of 0.1.0, which agree on no definition. */

@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import java.util.HashSet;
 import dev.attest.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param positions the rows of each {@code positions.csv} beside them
  * @param checksums those of the files of export version 2
  */
-record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> checksums, int fileCount) {
+record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> checksums, Set<Path> files) {
     /** Verifies the files' checksums. Returns null if no file belongs to a backup. */
     static @Nullable Backup inspectFiles(List<Path> files, int threadCount) throws IOException, InterruptedException {
         Map<Path, List<SnapshotPosition>> positions = new HashMap<>();
@@ -33,7 +34,7 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
         Set<String> checksums = ConcurrentHashMap.newKeySet();
         List<Jobs.Job> verifications = new ArrayList<>();
         int partitionCount = 0;
-        int fileCount = 0;
+        Set<Path> backupFiles = new HashSet<>();
         for (Path file : files) {
             Map<Field, String> row = new EnumMap<>(Field.class);
             try (RowReader reader = RowReader.open(file)) {
@@ -47,7 +48,7 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
             } catch (IOException | UncheckedIOException e) {
                 throw FileImport.createReadError(file, e);
             }
-            fileCount++;
+            backupFiles.add(file);
             formats.add("export version " + row.get(Field.EXPORT_VERSION) + " with " + partitionCount + " partitions");
             boolean hasChecksum = RowDecoder.EXPORT_VERSION.equals(row.get(Field.EXPORT_VERSION));
             Path positionsFile = file.resolveSibling(SnapshotPosition.FILE_NAME);
@@ -67,8 +68,7 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
                 : new Backup(
                         partitionCount,
                         positions.values().stream().flatMap(List::stream).collect(Collectors.toSet()),
-                        checksums,
-                        fileCount);
+                        checksums, backupFiles);
     }
 
     /** Refuses files that are not one whole backup, as far as its export version shows that. */

@@ -1,5 +1,9 @@
 package dev.attest.cli.importer;
 
+import dev.attest.execution.ReplayDigest;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
@@ -26,7 +30,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Starts the tasks of an application at a snapshot's positions, and takes the input over. Every step can be repeated. */
 final class Cutover {
-    private static final long POLL_INTERVAL_MS = 500;
+    static final String ACCEPT_DIFFERENT_RESULTS = "--accept-different-results";
+
+private static final long POLL_INTERVAL_MS = 500;
 
     /** The tasks have caught up if they are where the old system was this many polls ago. Their published offsets lag. */
     private static final int MAX_LAG_POLLS = 6;
@@ -39,7 +45,9 @@ final class Cutover {
     private final TaskReports tasks;
     private final InputOffsets input;
     private final List<SnapshotPosition> positions;
-    private final PrintWriter output;
+    private final RangeReader reader;
+private final Options options;
+private final PrintWriter output;
     private final long[] startOffsets;
     private final long[] logStarts;
     private SortedMap<String, String> properties = new TreeMap<>();
@@ -49,15 +57,21 @@ final class Cutover {
     /** Whether the group is that of an attest application, which need not be the exported one. */
     private boolean isApplicationGroup;
 
-    private final Set<String> fencedApplicationIds = new HashSet<>();
+    private RestoreState restore = new RestoreState(new TreeMap<>());
+
+    /**
+     * What the operator has named and confirmed.
+     *
+     * @param isOldSystemStopped whether the takeover needs neither a visible stop nor a complete {@link ProducerFence}
+     */
+    record Options(@Nullable String groupId, boolean isOldSystemStopped, boolean acceptsMissingImports, boolean acceptsDifferentResults) {}
 
     Cutover(
             AttestConfig config,
             TaskReports tasks,
             InputOffsets input,
             List<SnapshotPosition> positions,
-            PrintWriter output) {
-        this.config = config;
+            RangeReader reader, Options options, PrintWriter output) { this.config = config; this.reader = reader; this.options = options;
         session = tasks.session();
         this.tasks = tasks;
         this.input = input;
@@ -68,18 +82,39 @@ final class Cutover {
         logStarts = input.fetchOffsets(OffsetSpec.earliest());
     }
 
-    /** Returns once every task has committed its start offset. */
-    void startTasks(ReplayCheck replay) throws IOException, InterruptedException {
+    /** Returns once every task has committed that it writes the results from its final offset on. */
+    void runCutover(@Nullable GroupFence fence, ReplayCheck replay) throws IOException, InterruptedException, ExecutionException {
+        String groupId = options.groupId();
+        if (groupId != null) {
+            checkGroup(groupId);
+        }
+        startTasks();
+        long[] offsets = groupId == null || fence == null ? startOffsets : followGroup(groupId, fence, replay);
+        if (!listPendingPositions().isEmpty()) {
+            Predecessors predecessors = findPredecessors();
+            predecessors.fenceApplications(output);
+            // They could import rows until the fence.
+            requireRepeatedImports(predecessors);
+            if (groupId != null && !predecessors.listOutputTopics().isEmpty()) {
+                offsets = replayResults(predecessors.listOutputTopics(), offsets, replay);
+            }
+            predecessors.recordSuccessor();
+        }
+        sendHandover(offsets, /* isFinal= */ true);
+        session.waitForAllTasks();
+    }
+
+    /** Returns once every task has committed its start offset. */ private void startTasks() throws IOException, InterruptedException {
         properties = tasks.readProperties();
         List<InputProgress> progress = tasks.readProgress();
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
         positions.forEach(position ->
                 checkTask(position, getState(progress.get(position.partition())), logEnds[position.partition()]));
-        new RestoreState(properties)
-                .checkCutover(positions, input.description().topicId().toString());
+        restore = new RestoreState(properties);
+restore.checkCutover(positions, input.description().topicId().toString());
         if (progress.stream().map(this::getState).anyMatch(HandoverState.HELD::equals)) {
             ImportReceipts.requireFinishedImports(properties);
-            requireRepeatedImports(replay);
+            
         }
         Optional.ofNullable(positions.get(0).content()).ifPresent(this::checkOutput);
         if (!properties.containsKey(RestoreState.IMPORTED)
@@ -88,6 +123,10 @@ final class Cutover {
                 && !Arrays.equals(startOffsets, logStarts)) {
             throw new ConfigurationException(
                     "The application has no imported rows; run 'attest import' on the snapshot first");
+        }
+        // A replay refuses imports, and the results need not show one, so this check precedes the replay.
+        if (progress.stream().map(this::getState).noneMatch(HandoverState::isFinal)) {
+            requireRepeatedImports(findPredecessors());
         }
         sendHandover(startOffsets, /* isFinal= */ false);
         session.waitForAllTasks();
@@ -99,12 +138,11 @@ final class Cutover {
     }
 
     /** Refuses a group whose offsets are before the snapshot or past the end of the input. */
-    void checkGroup(String groupId) {
+    private void checkGroup(String groupId) {
         TaskContent content = positions.get(0).content();
         boolean isExportedGroup = content != null && content.applicationId().equals(groupId);
         isApplicationGroup = isExportedGroup
-                || ClusterAdmin.getResult(input.admin().listTopics().names())
-                        .contains(Payments.IMPORTS.resolveName(groupId));
+                || Predecessors.isApplication(groupId, ClusterAdmin.getResult(input.admin().listTopics().names()));
         isSourceGroup = content == null ? isApplicationGroup : isExportedGroup;
         long[] offsets = checkGroupOffsets(groupId, input.fetchCommitted(groupId));
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
@@ -138,20 +176,20 @@ final class Cutover {
         return offsets;
     }
 
-    /**
-     * Lets the tasks replay what the group commits, until they have caught up and it has stopped. Returns its final offsets.
-     *
-     * @param isKnownStopped whether a group may be fenced although no member was ever seen in it
-     */
-    long[] followGroup(String groupId, GroupFence fence, ReplayCheck replay, boolean isKnownStopped)
-            throws InterruptedException {
+    /** Lets the tasks replay what the group commits, until they have caught up and it has stopped. Returns its last offsets. */
+    private long[] followGroup(String groupId, GroupFence fence, ReplayCheck replay) throws InterruptedException {
+        boolean isKnownStopped = options.isOldSystemStopped();
         ApplicationMetadata metadata = tasks.readMetadata();
         String outputTopic = metadata.findOutputTopic().orElseThrow();
-        ProducerFence producers = new ProducerFence(input.admin(), groupId, outputTopic, output::println);
+        
         List<long[]> history = new ArrayList<>();
         String memberSeen = MEMBER_SEEN_PREFIX + DigestUtils.sha256Hex(groupId);
         boolean hasTakenOver = handovers.stream().anyMatch(HandoverState::isFinal);
         boolean isStopDetectable = isKnownStopped || hasTakenOver || properties.containsKey(memberSeen);
+        ProducerFence producers = new ProducerFence(config, input.admin(), groupId, outputTopic, isKnownStopped || hasTakenOver, output::println);
+        if (!isApplicationGroup) {
+            producers.reportGap();
+        }
         String stalledTask = null;
         for (long pollCount = 0; ; pollCount++) {
             long[] offsets = checkGroupOffsets(groupId, input.fetchCommitted(groupId));
@@ -159,7 +197,7 @@ final class Cutover {
             sendHandover(offsets, /* isFinal= */ false);
             history.add(offsets);
             long[] expected = history.size() > MAX_LAG_POLLS ? history.remove(0) : history.get(0);
-            long[] actual = input.toArray(input.fetchCommitted(tasks.applicationId()), startOffsets);
+            long[] actual = fetchReplayedOffsets();
             long lag = replay.measureLag(actual, isApplicationGroup && isKnownStopped ? offsets : expected);
             boolean isReportDue = pollCount % MAX_LAG_POLLS == 0;
             if (isReportDue) {
@@ -179,16 +217,12 @@ final class Cutover {
                             "Caught up, but consumer group " + groupId
                                     + " has no member that could show a stop. Stop the old system, then repeat this command with --old-system-stopped");
                 }
-                if (isApplicationGroup) {
-                    fenceApplication(groupId);
-                }
-                var committed = fence.pollFinalOffsets(input.listPartitions(), producers::pollFence);
+                
+                var committed = fence.pollFinalOffsets(input.listPartitions(), () -> isApplicationGroup || producers.pollFence());
                 if (committed.isPresent()) {
                     long[] finalOffsets = checkGroupOffsets(groupId, committed.get());
                     requireNoOverlap(groupId, finalOffsets);
-                    if (isApplicationGroup && !hasTakenOver) {
-                        replay.compareResults(tasks, positions, outputTopic, finalOffsets, output);
-                    }
+                    
                     return finalOffsets;
                 }
             }
@@ -205,51 +239,65 @@ final class Cutover {
         }
     }
 
-    /** Returns once every task has committed that it writes the results from its element of {@code offsets} on. */
-    void takeOver(long[] offsets) {
-        new RestoreState(properties)
-                .findSourceApplication(
-                        input.description().topicId().toString(),
-                        tasks.readMetadata().describeOutput())
-                .ifPresent(this::fenceApplication);
-        sendHandover(offsets, /* isFinal= */ true);
+    /**
+     * Lets the tasks that have not taken over replay up to their last results in {@code outputTopics}, which {@code
+     * groupOffsets} can trail. Returns the offsets after those results, or throws if the replay differs from them.
+     */
+    private long[] replayResults(Set<String> outputTopics, long[] groupOffsets, ReplayCheck replay)
+            throws IOException, InterruptedException, ExecutionException {
+        output.println("Comparing the replay with the results in " + String.join(" and ", outputTopics));
+        ResultScan scan = new ResultScan(reader, input, listPendingPositions(), groupOffsets);
+        for (String topic : outputTopics) {
+            scan.scanTopic(topic);
+        }
+        long[] offsets = scan.getEndOffsets();
+        waitForReplay(offsets, replay);
+        List<InputProgress> progress = tasks.readProgress();
+        for (SnapshotPosition position : listPendingPositions()) {
+            int task = position.partition();
+            // A repeated import precedes the replay, so it changes the totals of earlier results.
+            String difference = scan.getDigest(task).describeDifference(
+                    ReplayDigest.fromProgress(progress.get(task), input.description().name()),
+                    /* comparesValues= */ !properties.containsKey(RestoreState.IMPORTED_ROWS));
+            if (difference != null && !options.acceptsDifferentResults()) {
+                throw new IllegalStateException("In task " + task + ", " + difference
+                        + ". Restore a later backup, or into a new application with the window, the partitioner and the imports"
+                        + " that the old one had. To continue after its last results with the replayed state, pass " + ACCEPT_DIFFERENT_RESULTS);
+            }
+        }
+        return offsets;
+    }
+
+    /** Returns once the session's last record follows the replay of all payments below {@code offsets}. */
+    private void waitForReplay(long[] offsets, ReplayCheck replay) throws InterruptedException {
+        sendHandover(offsets, /* isFinal= */ false);
+        for (long pollCount = 1; replay.measureLag(fetchReplayedOffsets(), offsets) > 0; pollCount++) {
+            if (pollCount % MAX_LAG_POLLS == 0) {
+                output.println(Objects.requireNonNullElse(replay.findStalledTask(), "Replaying the last payments"));
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+        sendHandover(offsets, /* isFinal= */ false);
         session.waitForAllTasks();
     }
 
-    long[] getStartOffsets() {
-        return startOffsets;
+    private long[] fetchReplayedOffsets() {
+        return input.toArray(input.fetchCommitted(tasks.applicationId()), startOffsets);
     }
 
-    /** After a reset, the exported application has this one's ID. */
-    private void fenceApplication(String applicationId) {
-        if (!applicationId.equals(tasks.applicationId()) && fencedApplicationIds.add(applicationId)) {
-            ApplicationFence.fencePredecessor(config, input.admin(), applicationId, positions.size());
-            output.println("Halted and fenced application " + applicationId + ".");
-        }
+    /** Returns the positions of the tasks that had not taken over when the command began. */
+    private List<SnapshotPosition> listPendingPositions() {
+        return positions.stream().filter(position -> !handovers.get(position.partition()).isFinal()).toList();
     }
 
-    /** A replay refuses imports, and the results need not show one, so this check precedes the replay. */
-    private void requireRepeatedImports(ReplayCheck replay) {
-        TaskContent first = positions.get(0).content();
-        if (!isSourceGroup || first == null || properties.containsKey(RestoreState.IMPORTED_ROWS)) {
-            return;
-        }
-        String importTopic = Payments.IMPORTS.resolveName(first.applicationId());
-        var published = ClusterAdmin.getResult(
-                input.admin().listConsumerGroupOffsets(first.applicationId()).partitionsToOffsetAndMetadata());
-        for (SnapshotPosition position : positions) {
-            TaskContent content = position.content();
-            TopicPartition partition = new TopicPartition(importTopic, position.partition());
-            OffsetAndMetadata offset = published.get(partition);
-            if (content != null
-                    && offset != null
-                    && offset.offset() > content.importOffset()
-                    && replay.mayHaveRows(partition, new OffsetRange(content.importOffset(), offset.offset()))) {
-                throw new ConfigurationException(
-                        "Application " + first.applicationId() + " has read topic " + importTopic
-                                + " since the backup. Repeat its imports since then. If it had none, pass a copy of "
-                                + SnapshotPosition.FILE_NAME + " with only its first four columns");
-            }
+    private Predecessors findPredecessors() {
+        return new Predecessors(config, input, reader, tasks, restore, options.groupId());
+    }
+
+    private void requireRepeatedImports(Predecessors predecessors) {
+        if (!options.acceptsMissingImports()) {
+            new RepeatedImportCheck(input.admin(), reader, tasks.applicationId(), positions.size())
+                    .requireImports(predecessors, restore.listImportOffsets(positions.size()));
         }
     }
 

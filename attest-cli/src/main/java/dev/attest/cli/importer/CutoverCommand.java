@@ -56,6 +56,12 @@ public final class CutoverCommand implements Callable<Integer> {
                     "Confirms that the old system has stopped for good. Without --start-from-group, results then start at the snapshot's positions.")
     boolean isOldSystemStopped;
 
+    @Option(names = RepeatedImportCheck.OPTION, description = "Takes over although the old application can have imported rows that this one lacks.")
+    boolean acceptsMissingImports;
+
+    @Option(names = Cutover.ACCEPT_DIFFERENT_RESULTS, description = "Takes over although the replay has not reproduced the old application's results.")
+    boolean acceptsDifferentResults;
+
     @Option(
             names = "--from-beginning",
             description = "Starts at the oldest records of a new input topic, which the snapshot does not reflect.")
@@ -142,17 +148,14 @@ public final class CutoverCommand implements Callable<Integer> {
         }
         try (ReplayCheck replay = new ReplayCheck(connection, input);
                 ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
+RangeReader reader = new RangeReader(connection);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
-            Cutover cutover =
-                    new Cutover(config, new TaskReports(session, changelog, applicationId), input, positions, output);
-            if (groupId != null) {
-                cutover.checkGroup(groupId);
+            TaskReports tasks = new TaskReports(session, changelog, applicationId);
+            var options = new Cutover.Options(groupId, isOldSystemStopped, acceptsMissingImports, acceptsDifferentResults);
+            try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {
+                new Cutover(config, tasks, input, positions, reader, options, output).runCutover(fence, replay);
+                recorder.markSucceeded(List.of());
             }
-            cutover.startTasks(replay);
-            cutover.takeOver(
-                    groupId == null || fence == null
-                            ? cutover.getStartOffsets()
-                            : cutover.followGroup(groupId, fence, replay, isOldSystemStopped));
         }
         output.println("Application " + applicationId + " has taken over topic " + inputTopic + ".");
     }

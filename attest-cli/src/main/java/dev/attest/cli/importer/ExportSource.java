@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
@@ -74,6 +75,9 @@ final class ExportSource {
         var halt = metadata.control().getTask(partition).halt();
         if (halt != null) {
             throw new IllegalStateException("Task " + partition + " is halted: " + halt.reason() + REMEDY);
+        }
+        if (ReplayExpectation.isPending(progress)) {
+            throw new IllegalStateException("Task " + partition + " has not verified its replay of lost commits" + REMEDY);
         }
         for (String topic : pinnedIds.keySet()) {
             if (HandoverState.fromProgress(progress, topic).equals(HandoverState.HELD)) {

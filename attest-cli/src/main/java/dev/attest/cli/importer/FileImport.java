@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import java.util.Set;
 import dev.attest.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +34,7 @@ final class FileImport {
     private final PrintWriter output;
     private final Map<Field, String> row = new EnumMap<>(Field.class);
     private boolean isFirstRow = true;
+private boolean hasTotals;
     private @Nullable String backupVersion;
 
     FileImport(Path file, PrintWriter output) {
@@ -43,17 +45,18 @@ final class FileImport {
     /**
      * Returns one job for each file, to be started in order. A total replaces an earlier one, so a job waits at its first
      * total until the files before it are sent.
-     */
-    static List<Jobs.Job> createJobs(
-            List<ResumePoint> resumePoints, Supplier<ImportWriter> writers, PrintWriter output) {
+     *
+     * @param filesWithTotals a concurrent set, to which a job adds its file if that has a total
+     */ static List<Jobs.Job> createJobs( List<ResumePoint> resumePoints, Supplier<ImportWriter> writers, Set<Path> filesWithTotals, PrintWriter output) {
         List<Jobs.Job> jobs = new ArrayList<>();
         List<CountDownLatch> completions =
                 resumePoints.stream().map(unused -> new CountDownLatch(1)).toList();
         for (ResumePoint resumePoint : resumePoints) {
             int index = jobs.size();
             jobs.add(() -> {
-                new FileImport(resumePoint.getFile(), output)
-                        .sendRows(writers.get(), resumePoint, completions.subList(0, index));
+                FileImport pass = new FileImport(resumePoint.getFile(), output);
+pass.sendRows(writers.get(), resumePoint, completions.subList(0, index));
+if (pass.hasTotals) { filesWithTotals.add(resumePoint.getFile()); }
                 completions.get(index).countDown();
             });
         }
@@ -151,6 +154,7 @@ final class FileImport {
             throw new InvalidRowException("the file mixes rows of a backup with other rows");
         }
         backupVersion = version;
+hasTotals |= row.containsKey(Field.TOTAL_MINOR);
         isFirstRow = false;
         return hasRow;
     }

@@ -1,5 +1,8 @@
 package dev.attest.cli.importer;
 
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.Partitioner;
@@ -85,7 +88,8 @@ public final class ImportCommand implements Callable<Integer> {
             description = "CSV with a header line if the name ends with .csv or .tsv, otherwise JSON Lines.")
     List<Path> files = new ArrayList<>();
 
-    private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
+    private final Set<Path> filesWithTotals = ConcurrentHashMap.newKeySet();
+private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -132,22 +136,35 @@ public final class ImportCommand implements Callable<Integer> {
         topic.checkInput(input);
         String mismatch = PartitionerCheck.findMismatch(
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
-        List<ResumePoint> resumePoints = new ArrayList<>();
-        for (Path file : files) {
-            resumePoints.add(
-                    new ResumePoint(progressDirectory, file, topic.description().topicId() + "/" + partitioner));
-        }
-        try (ImportSession session = topic.openSession(connection, timeout, output);
+        Map<Path, UUID> checksums = computeChecksums(backup);
+try (ImportSession session = topic.openSession(connection, timeout, output);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
             TaskReports tasks = new TaskReports(session, changelog, topic.applicationId());
             tasks.readMetadata().requireInput(inputTopic);
             if (backup != null && backup.partitionCount() != partitionCount && mismatch != null) {
                 throw new ConfigurationException(mismatch);
             }
+            try (var recorder = new RunRecorder(connection, tasks, topic, describeFiles(checksums), backup != null)) {
+                sendFiles(tasks, topic, input, backup, mismatch);
+                recorder.markSucceeded(describeFiles(checksums));
+            }
+        }
+        output.println("The workers have committed all rows.");
+        return Main.SUCCESS;
+    }
+
+    private void sendFiles(TaskReports tasks, ImportTopic topic, TopicDescription input, @Nullable Backup backup, @Nullable String mismatch)
+            throws IOException, InterruptedException {
+        ImportSession session = tasks.session();
+        List<ResumePoint> resumePoints = new ArrayList<>();
+        for (Path file : files) {
+            resumePoints.add(
+                    new ResumePoint(progressDirectory, file, topic.description().topicId() + "/" + partitioner));
+        }
             Restore restore = backup == null ? null : new Restore(backup, tasks, input, partitioner);
             int writerCount = Math.min(threadCount, files.size());
             List<Jobs.Job> jobs = FileImport.createJobs(
-                    resumePoints, () -> new ImportWriter(session, partitioner, mismatch, writerCount), output);
+                    resumePoints, () -> new ImportWriter(session, partitioner, mismatch, writerCount), filesWithTotals, output);
             boolean isResumed = false;
             for (ResumePoint resumePoint : resumePoints) {
                 isResumed |= resumePoint.readRowCount() > 0;
@@ -174,10 +191,26 @@ public final class ImportCommand implements Callable<Integer> {
                 // A task can have refused a batch of the earlier run.
                 Arrays.fill(startOffsets, 0);
             }
-            confirmImport(tasks, startOffsets, restore, backup == null || backup.fileCount() < files.size());
-        }
-        output.println("The workers have committed all rows.");
-        return Main.SUCCESS;
+            confirmImport(tasks, startOffsets, restore, backup == null || !backup.files().containsAll(files));
+}
+
+    /** Covers the files that are not of {@code backup}. */
+    private Map<Path, UUID> computeChecksums(@Nullable Backup backup) throws IOException, InterruptedException {
+        Map<Path, UUID> checksums = new ConcurrentHashMap<>();
+        Jobs.runJobs(
+                files.stream()
+                        .filter(file -> backup == null || !backup.files().contains(file))
+                        .<Jobs.Job>map(file -> () -> checksums.put(file, ImportRun.File.computeChecksum(file)))
+                        .toList(),
+                threadCount);
+        return checksums;
+    }
+
+    private List<ImportRun.File> describeFiles(Map<Path, UUID> checksums) {
+        return files.stream()
+                .filter(checksums::containsKey)
+                .map(file -> new ImportRun.File(String.valueOf(file.getFileName()), Objects.requireNonNull(checksums.get(file)), partitioner.toString(), filesWithTotals.contains(file)))
+                .toList();
     }
 
     /** A newer snapshot includes payments that the tasks have replayed. No replay starts once the import is open. */

@@ -1,5 +1,17 @@
 package dev.attest.cli.importer;
 
+import dev.attest.log.BatchHeader;
+import dev.attest.cli.BatchIterator;
+import dev.attest.config.AttestConfig;
+import java.util.Arrays;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.HashSet;
+import dev.attest.log.Log;
+import java.nio.ByteBuffer;
+import dev.attest.config.ConfigurationException;
+import java.nio.charset.StandardCharsets;
+import dev.attest.log.kafka.KafkaLog;
+import java.util.function.Predicate;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.payments.Payments;
 import java.util.List;
@@ -25,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fences an old system's transactional IDs. The broker checks no membership for offsets that are sent with the group ID
- * alone, so a {@link GroupFence} does not stop such a producer. Kafka does not record which IDs belong to a group.
+ * alone, so a {@link GroupFence} does not stop such a producer. Only the offsets that it has sent link an ID to a group.
  */
 final class ProducerFence {
     private static final String UUID_REGEX = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
@@ -33,79 +45,150 @@ final class ProducerFence {
     private static final Pattern STREAMS_SUFFIX = Pattern.compile("-(\\d+_\\d+|" + UUID_REGEX + "-\\d+)");
     private static final String OFFSETS_TOPIC = "__consumer_offsets";
 
+    private final AttestConfig config;
     private final Admin admin;
     private final String groupId;
     private final String outputTopic;
+    private final boolean isKnownStopped;
     private final Consumer<String> reporter;
+
+    /** The producers that have sent offsets of the group below {@link #scannedOffset}. */
+    private final Set<Long> groupProducerIds = new HashSet<>();
+
+    private long scannedOffset;
     private long @Nullable [] outputEnds;
 
-    ProducerFence(Admin admin, String groupId, String outputTopic, Consumer<String> reporter) {
+    /** {@code gap} is the reason why the old system can have other producers than {@code transactionalIds}, or null. */
+    private record OldProducers(SortedSet<String> transactionalIds, @Nullable String gap) {}
+
+    /** @param isKnownStopped whether the operator has confirmed the end of the old system, so that the fence may be incomplete */
+    ProducerFence(AttestConfig config, Admin admin, String groupId, String outputTopic, boolean isKnownStopped, Consumer<String> reporter) {
+        this.config = config;
         this.admin = admin;
         this.groupId = groupId;
         this.outputTopic = outputTopic;
+        this.isKnownStopped = isKnownStopped;
         this.reporter = reporter;
+    }
+
+    /** Tells the operator, while the old system still runs, if {@link #pollFence} would refuse. */
+    void reportGap() {
+        String gap = isKnownStopped ? null : findProducers(describeTopic(outputTopic)).gap();
+        if (gap != null) {
+            reporter.accept(describeRefusal(gap));
+        }
     }
 
     /**
      * Fences the IDs at the first call. Returns whether every transaction that was then open on the output has ended,
      * because one of an unidentified producer can still commit offsets.
+     *
+     * @throws ConfigurationException if the old system is not known to have stopped, and can have an unfenced producer
      */
     boolean pollFence() {
-        try {
-            InputOffsets output = describeTopic(outputTopic);
-            if (outputEnds == null) {
-                fenceProducers(output);
-                outputEnds = output.fetchOffsets(OffsetSpec.latest());
+        InputOffsets output = describeTopic(outputTopic);
+        if (outputEnds == null) {
+            fenceProducers(findProducers(output));
+            outputEnds = output.fetchOffsets(OffsetSpec.latest());
+        }
+        long[] ends = outputEnds;
+        long[] stable = output.fetchOffsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+        return IntStream.range(0, ends.length).allMatch(index -> stable[index] >= ends[index]);
+    }
+
+    private void fenceProducers(OldProducers producers) {
+        SortedSet<String> ids = producers.transactionalIds();
+        String gap = producers.gap();
+        if (!ids.isEmpty()) {
+            try {
+                ClusterAdmin.getResult(admin.fenceProducers(ids).all());
+                reporter.accept("Fenced the transactional IDs " + ids);
+            } catch (AuthorizationException e) {
+                gap = "the ACL Write is missing on one of the transactional IDs " + ids;
             }
-            long[] ends = outputEnds;
-            long[] stable = output.fetchOffsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
-            return IntStream.range(0, ends.length).allMatch(index -> stable[index] >= ends[index]);
-        } catch (AuthorizationException e) {
-            reportUnfenced("cannot describe topic " + outputTopic + ": " + e.getMessage());
-            return true;
+        }
+        if (gap != null && !isKnownStopped) {
+            throw new ConfigurationException(describeRefusal(gap));
         }
     }
 
-    private void fenceProducers(InputOffsets output) {
+    private String describeRefusal(String gap) {
+        return "A paused instance of consumer group " + groupId + " cannot be fenced: " + gap
+                + ". Once every process of the old system has ended, start this command again with --old-system-stopped";
+    }
+
+    private OldProducers findProducers(InputOffsets output) {
         Set<Long> outputWriters = listProducerIds(output::listPartitions);
-        Set<Long> offsetWriters = listProducerIds(() -> {
-            List<TopicPartition> partitions = describeTopic(OFFSETS_TOPIC).listPartitions();
-            return List.of(partitions.get(Utils.abs(groupId.hashCode()) % partitions.size()));
-        });
+        Set<Long> offsetWriters = listProducerIds(() -> List.of(findOffsetsPartition()));
         Set<String> topics = ClusterAdmin.getResult(admin.listTopics().names());
         List<String> groupIds = ClusterAdmin.getResult(admin.listGroups().valid()).stream()
                 .map(GroupListing::groupId)
                 .toList();
-        SortedSet<String> fenced = new TreeSet<>();
+        List<TransactionListing> listings = ClusterAdmin.getResult(admin.listTransactions().all()).stream()
+                .filter(listing -> !isSession(listing.transactionalId(), topics))
+                .toList();
+        Predicate<TransactionListing> isOld = listing -> groupProducerIds.contains(listing.producerId())
+                || isOldProducer(listing.transactionalId(), groupId, groupIds,
+                        outputWriters.contains(listing.producerId()), offsetWriters.contains(listing.producerId()));
+        if (listings.stream().filter(isOld.negate()).anyMatch(listing -> offsetWriters.contains(listing.producerId()))) {
+            scanOffsetsPartition();
+        }
+        SortedSet<String> old = new TreeSet<>();
         SortedSet<String> unidentified = new TreeSet<>();
-        for (TransactionListing listing :
-                ClusterAdmin.getResult(admin.listTransactions().all())) {
-            String id = listing.transactionalId();
-            boolean writesOutput = outputWriters.contains(listing.producerId());
-            if (isSession(id, topics)) {
-                continue;
-            }
-            if (isOldProducer(id, groupId, groupIds, writesOutput, offsetWriters.contains(listing.producerId()))) {
-                fenced.add(id);
-            } else if (writesOutput) {
-                unidentified.add(id);
+        for (TransactionListing listing : listings) {
+            if (isOld.test(listing)) {
+                old.add(listing.transactionalId());
+            } else if (outputWriters.contains(listing.producerId())) {
+                unidentified.add(listing.transactionalId());
             }
         }
-        if (!unidentified.isEmpty() || fenced.isEmpty()) {
-            reportUnfenced(
-                    unidentified.isEmpty()
-                            ? "no transactional ID of it is visible"
-                            : "the transactional IDs " + unidentified + " write topic " + outputTopic
-                                    + ", but can be another system's");
+        if (!unidentified.isEmpty()) {
+            return new OldProducers(old, "the transactional IDs " + unidentified + " write topic " + outputTopic + ", but can be another system's");
         }
-        if (!fenced.isEmpty()) {
-            try {
-                ClusterAdmin.getResult(admin.fenceProducers(fenced).all());
-                reporter.accept("Fenced the transactional IDs " + fenced);
-            } catch (AuthorizationException e) {
-                reportUnfenced("the ACL Write is missing on one of the transactional IDs " + fenced);
+        
+        return new OldProducers(old, old.isEmpty() && hasRecords(output) ? "no transactional ID of it is visible" : null);
+    }
+
+    /** A task that waits or replays writes only markers to {@code output}. */
+    private boolean hasRecords(InputOffsets output) {
+        long[] ends = output.fetchOffsets(OffsetSpec.latest());
+        try (Log log = KafkaLog.connect(config, config.getApplicationId())) {
+            for (TopicPartition partition : output.listPartitions()) {
+                for (var batches = new BatchIterator(log, partition, 0, ends[partition.partition()]); batches.hasNext(); ) {
+                    if (!batches.next().isMarker()) {
+                        return true;
+                    }
+                }
             }
         }
+        return false;
+    }
+
+    /** A batch names its producer, and the key of an offset is a 16-bit version followed by the group's name. */
+    private void scanOffsetsPartition() {
+        TopicPartition partition = findOffsetsPartition();
+        byte[] name = groupId.getBytes(StandardCharsets.UTF_8);
+        byte[] field = ByteBuffer.allocate(Short.BYTES + name.length).putShort((short) name.length).put(name).array();
+        int fieldEnd = Short.BYTES + field.length;
+        try (Log log = KafkaLog.connect(config, config.getApplicationId())) {
+            long endOffset = log.getOffsets(partition).join().end();
+            BatchIterator batches = new BatchIterator(log, partition, scannedOffset, endOffset);
+            while (batches.hasNext()) {
+                BatchHeader batch = batches.next();
+                if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                        && batches.decodeRecords().stream()
+                                .map(ConsumerRecord::key)
+                                .anyMatch(key -> key.length >= fieldEnd && Arrays.equals(key, Short.BYTES, fieldEnd, field, 0, field.length))) {
+                    groupProducerIds.add(batch.producerId());
+                }
+            }
+            scannedOffset = endOffset;
+        }
+    }
+
+    private TopicPartition findOffsetsPartition() {
+        List<TopicPartition> partitions = describeTopic(OFFSETS_TOPIC).listPartitions();
+        return partitions.get(Utils.abs(groupId.hashCode()) % partitions.size());
     }
 
     /** A fence by Kafka's admin client would erase the outcome of a session's last transaction. */

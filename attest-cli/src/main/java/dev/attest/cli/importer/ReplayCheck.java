@@ -31,15 +31,7 @@ final class ReplayCheck implements AutoCloseable {
     ReplayCheck(ConnectionOptions connection, InputOffsets input) {
         this.input = input;
         status = new StatusSource(connection.createConfig());
-        Map<String, Object> settings = connection.getClientProperties(KafkaScope.CONSUMER);
-        settings.putAll(Map.of(
-                "isolation.level",
-                "read_committed",
-                "auto.offset.reset",
-                "earliest",
-                "allow.auto.create.topics",
-                false));
-        consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+consumer = RangeReader.createConsumer(connection);
     }
 
     /** Returns the state of a task that is not running or is stalled, or null. */
@@ -84,46 +76,6 @@ final class ReplayCheck implements AutoCloseable {
             }
         }
         return unread.isEmpty() ? 0 : lag;
-    }
-
-    /** Returns whether {@code range} of an import topic has rows, or has records that are deleted. */
-    boolean mayHaveRows(TopicPartition partition, OffsetRange range) {
-        if (consumer.partitionsFor(partition.topic()).size() <= partition.partition()
-                || consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L) > range.start()
-                || consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L) < range.end()) {
-            return true;
-        }
-        consumer.assign(List.of(partition));
-        consumer.seek(partition, range.start());
-        while (consumer.position(partition) < range.end()) {
-            for (var record : consumer.poll(Duration.ofSeconds(1))) {
-                if (record.offset() < range.end() && record.value() != null && ImportContent.hasRows(record.value())) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
-    /**
-     * Throws if a replayed total differs from the results that the exported application has written to {@code outputTopic}.
-     * Then raises {@code finalOffsets} past those results, which its consumer group can trail.
-     */
-    void compareResults(
-            TaskReports tasks,
-            List<SnapshotPosition> positions,
-            String outputTopic,
-            long[] finalOffsets,
-            PrintWriter output) {
-        output.println("Comparing the replayed totals with the results in topic " + outputTopic);
-        try {
-            var comparison =
-                    new ResultComparison(consumer, tasks, input.description().name());
-            comparison.compareTasks(positions, outputTopic);
-            comparison.advanceOffsets(finalOffsets);
-        } catch (AuthorizationException e) {
-            throw new ConfigurationException("The comparison needs the ACL Read on topic " + outputTopic, e);
-        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import java.util.HashMap;
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import java.util.List;
@@ -38,7 +39,7 @@ final class RestoreState {
             long nextOffset,
             String topicId,
             String idsChecksum,
-            String totalsChecksum) {
+            String totalsChecksum, long importOffset) {
         static SourceTask parseValue(String value) {
             String[] parts = value.split(",", -1);
             return new SourceTask(
@@ -47,7 +48,7 @@ final class RestoreState {
                     Long.parseLong(parts[2]),
                     parts[3],
                     parts[4],
-                    parts[5]);
+                    parts[5], parts.length > 6 ? Long.parseLong(parts[6]) : 0);
         }
     }
 
@@ -64,7 +65,7 @@ final class RestoreState {
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),
                 position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
-                        + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum());
+                        + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + "," + content.importOffset());
         if (!content.output().isEmpty()) {
             addProperty(formatSourceName(position.topicId(), content.output()), content.applicationId());
         }
@@ -73,6 +74,18 @@ final class RestoreState {
     /** Returns the exported application if it has this input and this {@linkplain TaskContent#output output}. */
     Optional<String> findSourceApplication(String inputTopicId, String output) {
         return Optional.ofNullable(properties.get(formatSourceName(inputTopicId, output)));
+    }
+
+    /** Returns the exported application if it has this input. */
+    Optional<String> findExportedApplication(String inputTopicId) {
+        return streamValues(formatSourceName(inputTopicId, "")).findFirst();
+    }
+
+    /** Returns each task's position in the exported application's import topic, or 0 if the backup does not state it. */
+    List<Long> listImportOffsets(int taskCount) {
+        Map<Integer, Long> offsets = new HashMap<>();
+        listTasks().forEach(task -> offsets.put(task.partition(), task.importOffset()));
+        return IntStream.range(0, taskCount).mapToObj(partition -> offsets.getOrDefault(partition, 0L)).toList();
     }
 
     private static String formatSourceName(String inputTopicId, String output) {
@@ -137,6 +150,11 @@ final class RestoreState {
     /** Refuses to start on the topic with {@code topicId} at {@code positions}, unless the tasks have exactly the state for that. */
     void checkCutover(List<SnapshotPosition> positions, String topicId) {
         positions.stream().filter(position -> position.content() != null).forEach(this::addTask);
+        TaskContent content = positions.get(0).content();
+        if (content != null) {
+            // A task that has read no payment has exported no topic ID.
+            addProperty(formatSourceName(topicId, content.output()), content.applicationId());
+        }
         requireSingleBackup();
         String missing = describeMissingParts();
         if (missing != null) {

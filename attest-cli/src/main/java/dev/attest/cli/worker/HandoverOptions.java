@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 final class HandoverOptions {
     private static final String START_FROM_GROUP = "--start-from-group";
     private static final String AWAIT_CUTOVER = "--await-cutover";
+private static final String OLD_SYSTEM_STOPPED = "--old-system-stopped";
 
     @Option(
             names = START_FROM_GROUP,
@@ -31,12 +32,20 @@ final class HandoverOptions {
             description = "A new application reads no payment until 'attest cutover' starts it.")
     boolean awaitsCutover;
 
+    @Option(
+            names = OLD_SYSTEM_STOPPED,
+            arity = "0..1",
+            fallbackValue = "true",
+            paramLabel = "BOOLEAN",
+            description = "Confirms that every process of the group has ended, if its producers cannot be fenced.")
+    boolean isOldSystemStopped;
+
     /** Returns false unless it has set an option. */
     boolean setOption(String name, String value) {
         if (name.equals(START_FROM_GROUP)) {
             groupId = value;
         } else if (name.equals(AWAIT_CUTOVER) && value.equals("true")) {
-            awaitsCutover = true;
+            awaitsCutover = true; } else if (name.equals(OLD_SYSTEM_STOPPED) && value.equals("true")) { isOldSystemStopped = true;
         } else {
             return false;
         }
@@ -48,11 +57,11 @@ final class HandoverOptions {
             ConnectionOptions connection, JobOptions job, Function<Application, RunningWorker> starter) {
         GroupStart groupStart = groupId == null
                 ? null
-                : GroupStart.checkGroup(connection, job.inputTopic, groupId).orElse(null);
+                : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover).orElse(null);
         RunningWorker worker = starter.apply(Payments.createApplication(
                 job.inputTopic, job.outputTopic, job.window, job.partitioner, groupStart != null || awaitsCutover));
         if (groupStart != null) {
-            groupStart.startThread(/* startsTasks= */ !awaitsCutover, job.outputTopic, worker);
+            groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);
         }
         return worker;
     }

@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -307,8 +308,7 @@ class FileImportTest {
             Jobs.runJobs(
                     FileImport.createJobs(
                             resumePoints,
-                            () -> new ImportWriter(session, Partitioner.MURMUR2, partitionerMismatch, 1),
-                            printer),
+                            () -> new ImportWriter(session, Partitioner.MURMUR2, partitionerMismatch, 1), ConcurrentHashMap.newKeySet(), printer),
                     files.size());
         } catch (InterruptedException e) {
             throw new AssertionError(e);

@@ -1,5 +1,9 @@
 package dev.attest.faults.library;
 
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -96,8 +100,32 @@ class RestoreGuardIT {
         }
     }
 
+    /** The output has the broker's timestamps and a result of a former input, and the last result is a rejection. */
     @Test
-    void importAfterTheBackupMustBeRepeated() throws IOException {
+    void lastResultIsFoundAlthoughItDiffersFromItsPayment() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "appended", "appended", 1);
+                var target = new MigratingApplication(cluster, directory, "matching", "appended", 1)) {
+            ClusterAdmin.getResult(cluster.getAdmin().incrementalAlterConfigs(Map.of(
+                    new ConfigResource(ConfigResource.Type.TOPIC, "appended-output"),
+                    List.of(new AlterConfigOp(new ConfigEntry("message.timestamp.type", "LogAppendTime"), AlterConfigOp.OpType.SET)))).all());
+            source.sendRecords(List.of(new ProducerRecord<>("appended-output", "m",
+                    "{\"status\":\"rejected\",\"reason\":\"value is null\",\"partition\":0,\"offset\":900}")));
+            ExportedState backup = restoreOnePayment(source, target);
+            source.sendPayment(null, "m", "later", 1);
+            source.sendPayment(0, null, "rejected", 1);
+            assertThat(source.readResults(4)).hasSize(4);
+            source.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets("appended", Map.of(new TopicPartition("appended-input", 0), new OffsetAndMetadata(1))).all());
+
+            target.cutOver(backup, "--start-from-group=appended").requireExitCode(0);
+            source.sendPayment(null, "m", "next", 1);
+
+            assertThat(source.readResults(5).get(4)).contains("\"next\"", "\"total_minor\":102,");
+        }
+    }
+
+    @Test void importAfterTheBackupMustBeRepeated() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "corrected", "corrected", 1);
                 var target = new MigratingApplication(cluster, directory, "repeated", "corrected", 1)) {
             ExportedState backup = restoreOnePayment(source, target);
@@ -117,7 +145,7 @@ class RestoreGuardIT {
     }
 
     @Test
-    @KnownBug("the total of the import that was not repeated")
+    
     void everyImportAfterTheBackupMustBeRepeated() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "twice", "twice", 1);
                 var target = new MigratingApplication(cluster, directory, "once", "twice", 1)) {
@@ -129,21 +157,24 @@ class RestoreGuardIT {
             source.stopWorker();
             target.importTotals("repeated,EUR,1000,1").requireExitCode(0);
 
-            CommandResult cutover = target.cutOver(backup, "--start-from-group=twice");
+            // The evidence is in neither of these topics.
+            ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of("twice-changelog")).all());
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .deleteRecords(Map.of(new TopicPartition("twice-import", 0), RecordsToDelete.beforeOffset(-1))).all());
 
-            if (cutover.exitCode() == 0) {
-                target.sendPayment(null, "omitted", "next", 1);
-                assertThat(source.readResults(3).get(2))
-                        .as("the total of the import that was not repeated")
-                        .contains("\"total_minor\":1001,");
-            } else {
-                assertThat(cutover.requireExitCode(2)).contains("Repeat its imports");
-            }
+            assertThat(target.cutOver(backup, "--start-from-group=twice").requireExitCode(2))
+                    .contains("Repeat its imports", "1 file(s) of twice");
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("Repeat its imports");
+            target.importTotals("omitted,EUR,1000,1").requireExitCode(0);
+            target.cutOver(backup, "--start-from-group=twice").requireExitCode(0);
+            target.sendPayment(null, "omitted", "next", 1);
+
+            assertThat(source.readResults(3).get(2)).contains("\"total_minor\":1001,");
         }
     }
 
     @Test
-    @KnownBug("results after the repeated takeover")
+    
     void repeatedTakeoverRepeatsNoResultAfterTheGroupOffset() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "trailing", "trailing", 2);
                 var target = new MigratingApplication(cluster, directory, "interrupted", "trailing", 2)) {
@@ -187,9 +218,14 @@ class RestoreGuardIT {
             assertThat(source.readResults(2).get(1)).contains("by an operator");
             source.waitForPublishedOffset(2);
             source.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets("skipping", Map.of(new TopicPartition("skipping-input", 0), new OffsetAndMetadata(1))).all());
 
-            assertThat(target.cutOver(backup, "--start-from-group=skipping").requireExitCode(1))
-                    .contains("An operator removed the payment at offset 1");
+ assertThat(target.cutOver(backup, "--start-from-group=skipping").requireExitCode(1))
+                    .contains("has another status than its committed result");
+            target.cutOver(backup, "--start-from-group=skipping", "--accept-different-results").requireExitCode(0);
+            source.sendPayment(null, "m", "next", 1);
+            assertThat(source.readResults(3).get(2)).contains("\"next\"");
         }
     }
 

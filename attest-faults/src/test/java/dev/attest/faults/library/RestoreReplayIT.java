@@ -54,7 +54,7 @@ class RestoreReplayIT {
     }
 
     @Test
-    @KnownBug("the total after the second restore")
+    
     void secondRestoreKeepsTheImportsOfTheFirst() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "origin", "origin", 1);
                 var first = new MigratingApplication(cluster, directory, "importing", "origin", 1);
@@ -64,6 +64,9 @@ class RestoreReplayIT {
             first.importTotals("m,EUR,1000,1").requireExitCode(0);
             first.stopWorker();
 
+            assertThat(second.cutOver(backup, "--start-from-group=importing").requireExitCode(2)).contains("Repeat its imports");
+            assertThat(second.cutOver(backup).requireExitCode(2)).contains("Repeat its imports");
+            second.importTotals("m,EUR,1000,1").requireExitCode(0);
             second.cutOver(backup, "--start-from-group=importing").requireExitCode(0);
             source.sendPayment(null, "m", "next", 1);
 
@@ -74,7 +77,24 @@ class RestoreReplayIT {
     }
 
     @Test
-    void replayThatAcceptsAMisroutedPaymentIsRefused() throws IOException {
+    void secondRestoreFindsAndFencesTheFirstWithoutItsName() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "named", "named", 1);
+                var first = new MigratingApplication(cluster, directory, "unnamed", "named", 1);
+                var second = new MigratingApplication(cluster, directory, "finding", "named", 1)) {
+            ExportedState backup = prepareSecondRestore(source, first, second);
+            source.sendPayment(null, "m", "later", 1);
+            assertThat(source.readResults(2)).hasSize(2);
+
+            assertThat(second.cutOver(backup, "--start-from-group=named").requireExitCode(0))
+                    .contains("Halted and fenced application unnamed");
+            source.sendPayment(null, "m", "next", 1);
+
+            await().atMost(MigratingApplication.TIMEOUT).until(() -> first.readWorkerLog().contains("has been replaced"));
+            assertThat(source.readResults(3)).hasSize(3).last().asString().contains("\"next\"", "\"total_minor\":102,");
+        }
+    }
+
+    @Test void replayThatAcceptsAMisroutedPaymentIsRefused() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "strict", "strict", 2);
                 var target = new MigratingApplication(cluster, directory, "lenient", "strict", 2)) {
             source.startWorker("--partitioner=murmur2");
@@ -90,7 +110,7 @@ class RestoreReplayIT {
             source.stopWorker();
 
             assertThat(target.cutOver(backup, "--start-from-group=strict").requireExitCode(1))
-                    .contains("The replay gives merchant m");
+                    .contains("has another status than its committed result");
         }
     }
 

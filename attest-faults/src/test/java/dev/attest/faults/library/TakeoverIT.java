@@ -68,12 +68,11 @@ class TakeoverIT {
         try (var application = new MigratingApplication(cluster, directory, "monitored", "monitored", 1);
                 var old = application.beginTransaction("unrelated-name")) {
             application.sendPayment(null, "m", "a", 1);
-            commitOffset(old, "unfenced", application, 1);
+            commitPlainOffset("unfenced", application, 1);
             application.sendPayment(null, "m", "b", 1);
             application.startWorker("--start-from-group=unfenced");
             assertThat(application.readResults(1)).hasSize(1);
 
-            old.beginTransaction();
             commitOffset(old, "unfenced", application, 2);
             await().atMost(MigratingApplication.TIMEOUT)
                     .untilAsserted(() ->
@@ -88,20 +87,57 @@ class TakeoverIT {
     }
 
     @Test
+    void producerThatHasOnlySentOffsetsCommitsNoDuplicate() {
+        assertNoDuplicate("duplicated", /* hasCommitted= */ true);
+    }
+
+    @Test
     @KnownBug("results of the payment after the handover")
-    void unidentifiedProducerCommitsNoDuplicate() {
-        try (var application = new MigratingApplication(cluster, directory, "duplicated", "duplicated", 1);
-                var old = application.beginTransaction("unidentified")) {
+    void producerThatHasWrittenNothingCommitsNoDuplicate() {
+        assertNoDuplicate("traceless", /* hasCommitted= */ false);
+    }
+
+    @Test
+    void unidentifiedWriterOfTheOutputNeedsTheConfirmationOfItsStop() throws Exception {
+        try (var application = new MigratingApplication(cluster, directory, "shared", "shared", 1);
+                var old = application.beginTransaction("anonymous")) {
             application.sendPayment(null, "m", "a", 1);
-            commitOffset(old, "former", application, 1);
+            old.send(new ProducerRecord<>("shared-output", "m", "a")).get();
+            old.commitTransaction();
+            commitPlainOffset("external", application, 1);
             application.sendPayment(null, "m", "b", 1);
-            application.startWorker("--start-from-group=former");
+
+            application.startWorker("--start-from-group=external");
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> application.readWorkerLog().contains("cannot be fenced: the transactional IDs [anonymous]")
+                            || application.readResults(1).size() > 1);
+            assertThat(application.readResults(1)).hasSize(1);
+            application.stopWorker();
+            application.startWorker("--start-from-group=external", "--old-system-stopped");
+
+            assertThat(application.readResults(2)).hasSize(2);
+        }
+    }
+
+    private static void assertNoDuplicate(String name, boolean hasCommitted) {
+        String groupId = "former-" + name;
+        try (var application = new MigratingApplication(cluster, directory, name, name, 1);
+                var old = application.beginTransaction("unidentified-" + name)) {
+            application.sendPayment(null, "m", "a", 1);
+            if (hasCommitted) {
+                commitOffset(old, groupId, application, 1);
+            } else {
+                old.abortTransaction();
+                commitPlainOffset(groupId, application, 1);
+            }
+            application.sendPayment(null, "m", "b", 1);
+            application.startWorker("--start-from-group=" + groupId);
             assertThat(application.readResults(1)).hasSize(1);
 
             Throwable refusal = catchThrowable(() -> {
                 old.beginTransaction();
-                old.send(new ProducerRecord<>("duplicated-output", "m", "b")).get();
-                commitOffset(old, "former", application, 2);
+                old.send(new ProducerRecord<>(name + "-output", "m", "b")).get();
+                commitOffset(old, groupId, application, 2);
             });
 
             assertThat(application.readResults(refusal == null ? 2 : 1))
@@ -218,6 +254,12 @@ class TakeoverIT {
                 return cutover.readLog();
             }
         }
+    }
+
+    private static void commitPlainOffset(String groupId, MigratingApplication application, long offset) {
+        ClusterAdmin.getResult(cluster.getAdmin()
+                .alterConsumerGroupOffsets(groupId, Map.of(new TopicPartition(application.getJob().getInputTopic(), 0), new OffsetAndMetadata(offset)))
+                .all());
     }
 
     private static int selectPartition() {

@@ -1,0 +1,107 @@
+package dev.attest.cli.importer;
+
+import java.util.List;
+import dev.attest.runtime.Request;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Optional;
+import java.util.UUID;
+import dev.attest.log.OffsetRange;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.log.Log;
+import java.util.LinkedHashMap;
+import dev.attest.log.Topics;
+import java.util.Map;
+import java.nio.charset.StandardCharsets;
+import dev.attest.control.WireReader;
+import org.jspecify.annotations.Nullable;
+import dev.attest.control.WireWriter;
+/**
+ * The commands that have written an application's import topic. They are records of its control topic, which workers
+ * skip, because the import topic is truncated, and a restore usually follows a loss of the changelog.
+ */
+final class ImportHistory {
+    private static final int RUN_TYPE = 45;
+    private static final int SUCCESSOR_TYPE = 46;
+    private static final int FORMAT_VERSION = 2;
+    private static final String KEY_PREFIX = "import/";
+    private static final String SUCCESSOR_KEY = KEY_PREFIX + "successor";
+
+    /** An absent run leaves offsets unexplained, for which {@link ImportAudit} refuses. */
+    private static final int MAX_RUN_BYTES = 768 << 10;
+
+    private static final int MAX_HISTORY_BYTES = 2 << 20;
+
+    private final TopicPartition control;
+
+    /** By key, in the order of their last writes. */
+    private final Map<String, byte[]> values = new LinkedHashMap<>();
+
+    private ImportHistory(String applicationId) {
+        control = Topics.createInternal(applicationId).getControl();
+    }
+
+    /** Returns an empty history if the control topic does not exist. */
+    static ImportHistory readHistory(RangeReader reader, String applicationId) {
+        ImportHistory history = new ImportHistory(applicationId);
+        for (OffsetRange range : reader.fetchRanges(history.control.topic())) {
+            reader.readRange(history.control, range, record -> {
+                String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
+                history.values.remove(key);
+                if (key.startsWith(KEY_PREFIX) && record.value() != null) {
+                    history.values.put(key, record.value());
+                }
+            });
+        }
+        return history;
+    }
+
+    /** Returns the runs in the order of their ends. */
+    List<ImportRun> listRuns() {
+        return values.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(SUCCESSOR_KEY))
+                .map(entry -> ImportRun.readFields(openValue(entry.getValue())))
+                .toList();
+    }
+
+    /** Returns the application that has replaced this one after its last run. */
+    Optional<String> findSuccessor() {
+        return values.entrySet().stream()
+                .reduce((first, second) -> second)
+                .filter(entry -> entry.getKey().equals(SUCCESSOR_KEY))
+                .map(entry -> openValue(entry.getValue()).readString());
+    }
+
+    void writeSuccessor(Log log, String successorId) {
+        appendValue(log, SUCCESSOR_KEY, new WireWriter(FORMAT_VERSION).writeLong(SUCCESSOR_TYPE).writeString(successorId).toByteArray());
+    }
+
+    /** Replaces the entry {@code runId}, and removes the oldest ones above the size limit. */
+    void writeRun(Log log, UUID runId, ImportRun run) {
+        WireWriter writer = new WireWriter(FORMAT_VERSION).writeLong(RUN_TYPE);
+        run.writeFields(writer);
+        byte[] value = writer.toByteArray();
+        if (value.length > MAX_RUN_BYTES) {
+            return;
+        }
+        appendValue(log, KEY_PREFIX + runId, value);
+        long totalBytes = values.values().stream().mapToLong(bytes -> bytes.length).sum();
+        for (var entries = values.entrySet().iterator(); totalBytes > MAX_HISTORY_BYTES; entries.remove()) {
+            var oldest = entries.next();
+            appendValue(log, oldest.getKey(), null);
+            totalBytes -= oldest.getValue().length;
+        }
+    }
+
+    private void appendValue(Log log, String key, byte @Nullable [] value) {
+        BlockingScheduling scheduling = new BlockingScheduling();
+        Request<Long> append = new Request<>(
+                "append to " + control, scheduling, () -> log.append(control, key.getBytes(StandardCharsets.UTF_8), value));
+        scheduling.waitUntil("an append to " + control + ", which needs the ACL Write", append::poll);
+    }
+
+    private static WireReader openValue(byte[] value) {
+        WireReader reader = new WireReader("import history record", value, FORMAT_VERSION);
+        var unused = reader.readCount();
+        return reader;
+    }
+}

@@ -1,0 +1,174 @@
+package dev.attest.cli.importer;
+
+import dev.attest.store.FeatureLevel;
+import java.util.List;
+import org.apache.kafka.common.errors.AuthorizationException;
+import dev.attest.store.StoreException;
+import java.util.stream.IntStream;
+import dev.attest.config.AttestConfig;
+import dev.attest.payments.Payments;
+import dev.attest.store.InputProgress;
+import java.util.Optional;
+import dev.attest.execution.HandoverState;
+import java.io.PrintWriter;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.log.Topics;
+import java.util.TreeSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.recovery.ChangelogSource;
+/**
+ * The attest applications that a cut-over replaces: the exported one, the one that is named as the old group, and each
+ * other one that has started on the same input and output, such as an earlier restore.
+ */
+final class Predecessors {
+    private final AttestConfig config;
+    private final InputOffsets input;
+    private final RangeReader reader;
+    private final TaskReports tasks;
+    private final Set<String> topicNames;
+    private final @Nullable String exportedId;
+    private final Set<String> writerIds = new TreeSet<>();
+    private final Set<String> importerIds = new LinkedHashSet<>();
+    private final Set<String> outputTopics = new TreeSet<>();
+
+    Predecessors(AttestConfig config, InputOffsets input, RangeReader reader, TaskReports tasks, RestoreState restore, @Nullable String groupId) {
+        this.config = config;
+        this.input = input;
+        this.reader = reader;
+        this.tasks = tasks;
+        topicNames = ClusterAdmin.getResult(input.admin().listTopics().names());
+        ApplicationMetadata own = tasks.readMetadata();
+        String outputTopic = own.findOutputTopic().orElseThrow();
+        String inputId = input.description().topicId().toString();
+        exportedId = restore.findExportedApplication(inputId).orElse(null);
+        Optional.ofNullable(exportedId).ifPresent(importerIds::add);
+        restore.findSourceApplication(inputId, own.describeOutput()).ifPresent(writerIds::add);
+        String suffix = Payments.IMPORTS.resolveName("");
+        topicNames.stream()
+                .filter(name -> name.endsWith(suffix))
+                .map(name -> name.substring(0, name.length() - suffix.length()))
+                .filter(id -> !id.equals(tasks.applicationId()) && !id.equals(groupId) && !isExported(id))
+                .sorted()
+                .forEach(id -> inspectApplication(id, own, outputTopic));
+        addDeletedSuccessor();
+        if (groupId != null && (isExported(groupId) || isApplication(groupId, topicNames))) {
+            writerIds.add(groupId);
+            importerIds.add(groupId);
+            outputTopics.add(findMetadata(groupId).flatMap(ApplicationMetadata::findOutputTopic).orElse(outputTopic));
+        }
+        // After a reset, the exported application has this one's ID.
+        writerIds.remove(tasks.applicationId());
+    }
+
+    /** Returns whether {@code groupId} is the ID of a payments application. */
+    static boolean isApplication(String groupId, Set<String> topicNames) {
+        return topicNames.contains(Payments.IMPORTS.resolveName(groupId))
+                && Topics.createInternal(groupId).listAll().stream().anyMatch(topicNames::contains);
+    }
+
+    boolean isExported(String applicationId) {
+        return applicationId.equals(exportedId);
+    }
+
+    /** Returns the applications whose imports the new one needs, the exported one first. */
+    Set<String> listImporters() {
+        return importerIds;
+    }
+
+    /** Returns the topics with the results that a takeover from the group continues, if applications have written them. */
+    Set<String> listOutputTopics() {
+        return outputTopics;
+    }
+
+    void fenceApplications(PrintWriter output) {
+        for (String id : writerIds) {
+            ApplicationFence.fencePredecessor(config, input.admin(), id, input.listPartitions().size());
+            output.println("Halted and fenced application " + id + ".");
+        }
+    }
+
+    /** Tells a later restore that the new application has taken their imports over. */
+    void recordSuccessor() {
+        // A worker of 0.1.0 would refuse the record.
+        writerIds.stream().filter(id -> findMetadata(id).filter(metadata -> metadata.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2)).isPresent())
+                .forEach(id -> ImportHistory.readHistory(reader, id).writeSuccessor(tasks.changelog().getLog(), tasks.applicationId()));
+    }
+
+    private void inspectApplication(String id, ApplicationMetadata own, String outputTopic) {
+        if (!isApplication(id, topicNames)) {
+            return;
+        }
+        Set<String> successors;
+        try {
+            successors = listSuccessors(id);
+            if (!findMetadata(id)
+                    .map(other -> other.sharesTopic(own, input.description().name()) && other.sharesTopic(own, outputTopic))
+                    .orElseGet(() -> !input.fetchCommitted(id).isEmpty())) {
+                return;
+            }
+        } catch (AuthorizationException e) {
+            // It belongs to another Kafka user.
+            return;
+        }
+        List<HandoverState> handovers = readHandovers(id);
+        // Of two concurrent cut-overs, at least one finds the replay of the other.
+        if (!handovers.stream().allMatch(HandoverState.HELD::equals)) {
+            writerIds.add(id);
+        }
+        // The backup has the imports of the applications that the exported one has replaced.
+        if (handovers.stream().anyMatch(HandoverState::isFinal) && successors.stream().noneMatch(this::isExported)) {
+            importerIds.add(id);
+            outputTopics.add(outputTopic);
+        }
+    }
+
+    /** An earlier restore can have been reset. */
+    private void addDeletedSuccessor() {
+        if (exportedId != null) {
+            listSuccessors(exportedId).stream().filter(id -> !isApplication(id, topicNames)).forEach(importerIds::add);
+        }
+    }
+
+    private Set<String> listSuccessors(String id) {
+        Set<String> successors = new LinkedHashSet<>();
+        Optional<String> next = ImportHistory.readHistory(reader, id).findSuccessor();
+        while (next.isPresent() && successors.add(next.get())) {
+            next = ImportHistory.readHistory(reader, next.get()).findSuccessor();
+        }
+        return successors;
+    }
+
+    /** An application whose changelog is lost or damaged counts as started. */
+    private List<HandoverState> readHandovers(String id) {
+        if (!topicNames.contains(Topics.createInternal(id).getChangelog())) {
+            return List.of(HandoverState.NONE);
+        }
+        HandoverState withoutCommit = input.fetchCommitted(id).isEmpty() ? HandoverState.HELD : HandoverState.NONE;
+        try (var changelog = new ChangelogSource(KafkaLog.connect(config, id), id, BlockingScheduling::new)) {
+            return IntStream.range(0, changelog.getPartitionCount())
+                    .mapToObj(partition -> TaskReports.readLastProgress(changelog, partition))
+                    .map(progress -> progress.equals(InputProgress.INITIAL)
+                            ? withoutCommit
+                            : HandoverState.fromProgress(progress, input.description().name()))
+                    .toList();
+        } catch (LogDamageException | StoreException e) {
+            return List.of(HandoverState.NONE);
+        }
+    }
+
+    private Optional<ApplicationMetadata> findMetadata(String id) {
+        return Optional.of(id)
+                .filter(this::hasControlTopic)
+                .map(existing -> ApplicationMetadata.readControlTopic(tasks.changelog(), existing))
+                .filter(metadata -> !metadata.control().getIdentities().isEmpty());
+    }
+
+    private boolean hasControlTopic(String id) {
+        return topicNames.contains(Topics.createInternal(id).getControl().topic());
+    }
+}

@@ -1,0 +1,93 @@
+package dev.attest.cli.importer;
+
+import java.util.List;
+import java.util.Collections;
+import dev.attest.payments.Payments;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.Admin;
+import java.util.HashSet;
+import dev.attest.log.OffsetRange;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.ArrayList;
+import dev.attest.payments.ImportContent;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.config.ConfigurationException;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+/** Refuses a cut-over to an application that lacks an import of its {@link Predecessors}. */
+record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId, int taskCount) {
+    static final String OPTION = "--accept-missing-imports";
+
+    private static final int MAX_LISTED_COUNT = 20;
+
+    /** {@code backupOffsets} are the positions of the exported application in its import topic. */
+    void requireImports(Predecessors predecessors, List<Long> backupOffsets) {
+        List<ImportRun.File> expected = new ArrayList<>();
+        List<String> causes = new ArrayList<>();
+        for (String id : predecessors.listImporters()) {
+            boolean isExported = predecessors.isExported(id);
+            ImportAudit audit = id.equals(applicationId)
+                    ? null
+                    : auditApplication(id, isExported ? backupOffsets : Collections.nCopies(taskCount, 0L), !isExported);
+            String unknownRows = audit == null ? "its topics were deleted or recreated" : audit.describeUnknownRows();
+            if (audit != null) {
+                expected.addAll(audit.listFiles());
+            }
+            if (unknownRows != null) {
+                causes.add("The imports of application " + id + " are not all known: " + unknownRows + ".");
+            }
+        }
+        List<ImportRun.File> missing = ImportAudit.listMissingFiles(
+                expected,
+                ImportHistory.readHistory(reader, applicationId).listRuns().stream()
+                        .filter(ImportRun::hasSucceeded)
+                        .flatMap(run -> run.files().stream())
+                        .toList());
+        if (!missing.isEmpty()) {
+            causes.add(missing.size() + " file(s) of " + String.join(" and ", predecessors.listImporters()) + " are missing, in this order: "
+                    + missing.stream()
+                            .limit(MAX_LISTED_COUNT)
+                            .map(file -> file.name() + " (" + file.partitioner() + ")")
+                            .collect(Collectors.joining(", "))
+                    + (missing.size() > MAX_LISTED_COUNT ? " and others." : "."));
+        }
+        if (!causes.isEmpty()) {
+            throw new ConfigurationException("The old application can have rows that this one lacks. " + String.join(" ", causes)
+                    + " Repeat its imports since the backup; once the replay has begun, that needs a new application."
+                    + " If you have repeated them, or to omit them, pass " + OPTION);
+        }
+    }
+
+    /** Returns null if nothing shows how far the import topic of {@code id} was written. */
+    private @Nullable ImportAudit auditApplication(String id, List<Long> startOffsets, boolean acceptsBackup) {
+        String topic = Payments.IMPORTS.resolveName(id);
+        List<OffsetRange> retained = reader.fetchRanges(topic);
+        List<ImportRun> runs = ImportHistory.readHistory(reader, id).listRuns();
+        Set<String> topicIds = runs.stream().map(ImportRun::topicId).collect(Collectors.toCollection(HashSet::new));
+        if (!retained.isEmpty()) {
+            topicIds.add(ClusterAdmin.getResult(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).topicId().toString());
+        }
+        var published = ClusterAdmin.getResult(admin.listConsumerGroupOffsets(id).partitionsToOffsetAndMetadata());
+        if (topicIds.size() > 1
+                || (retained.isEmpty() ? published.isEmpty() : retained.size() != taskCount)
+                || runs.stream().anyMatch(run -> run.startOffsets().size() != taskCount)) {
+            return null;
+        }
+        List<Long> endOffsets = new ArrayList<>();
+        for (int partition = 0; partition < taskCount; partition++) {
+            OffsetAndMetadata offset = published.get(new TopicPartition(topic, partition));
+            long endOffset = Math.max(offset == null ? 0 : offset.offset(), retained.isEmpty() ? 0 : retained.get(partition).end());
+            if (endOffset < startOffsets.get(partition)) {
+                return null;
+            }
+            endOffsets.add(endOffset);
+        }
+        return new ImportAudit(runs, startOffsets, endOffsets, acceptsBackup,
+                (partition, range) -> retained.isEmpty()
+                        || retained.get(partition).start() > range.start()
+                        || retained.get(partition).end() < range.end()
+                        || reader.hasRecord(new TopicPartition(topic, partition), range,
+                                record -> record.value() != null && ImportContent.hasRows(record.value())));
+    }
+}
