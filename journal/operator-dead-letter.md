@@ -10,4 +10,4 @@ Found by an independent model tester.
 
 **Test.** `FailedRecordIT.operatorCopiesOnlyASkippedRecordAndOnlyOnce`, which includes interruptions before the skip and after the copy.
 
-**Cost.** While the task's worker is down, the command exits with 1 and must be repeated later, before retention deletes the record. It is refused while a worker of 0.2.0 counts, since that confirms no skip. Two concurrent commands can still write two copies.
+**Cost.** While the task's worker is down, the command exits with 1 and must be repeated later, before retention deletes the record. It is refused while a worker of 0.2.0 counts, since that confirms no skip.

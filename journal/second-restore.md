@@ -6,6 +6,8 @@ An independent model tester restored a backup twice, the second time with `--sta
 
 **Fix.** It does both, and compares the totals, for every group that has an import topic. This needs that application's ACLs.
 
-**Open.** The command does not find the first restored application unless the option names it, and does not check that application's imports.
+That left the first restored application running unless the option named it, and its imports unchecked. `Predecessors` now finds every application that has started on the same input and output. Each is fenced, and its [imports must be repeated](partly-repeated-imports.md). A record on a replaced application's control topic names its successor, so the imports of the exported application's own predecessors are not demanded again.
+
+**Cost.** A cut-over reads the control topic of each payments application that it can see.
 
 **Test.** `RestoreReplayIT`.

@@ -1,0 +1,13 @@
+# A reset took a paused worker for stopped
+
+Found by an independent model tester. After 10 s without a heartbeat, `reset` deleted the topics.
+
+**Cause.** No duration of silence tells a pause from a kill.
+
+**Fix.** `reset` refuses while a claim is live, or a worker's last heartbeat announces no exit. With `--workers-killed`, it halts the tasks and fences the sessions before it deletes anything.
+
+`recover repin` and `upgrade remove` keep the timeout. They delete no state: a worker that returns is bound to its former topic IDs, or registers again.
+
+**Test.** `RunningWorkerCheckTest`, `RestoreGuardIT.resetRefusesAPausedWorkerUntilTheOperatorConfirmsItsEnd`.
+
+**Cost.** A reset after a kill needs the option.
