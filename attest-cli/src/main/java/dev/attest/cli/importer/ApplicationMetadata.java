@@ -1,7 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.Collections;
-import java.util.UUID;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.Agreement;
@@ -11,9 +9,11 @@ import dev.attest.log.Topics;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** What the control topic states about a payments application. */

@@ -1,6 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.HashSet;
 import dev.attest.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,7 +68,8 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
                 : new Backup(
                         partitionCount,
                         positions.values().stream().flatMap(List::stream).collect(Collectors.toSet()),
-                        checksums, backupFiles);
+                        checksums,
+                        backupFiles);
     }
 
     /** Refuses files that are not one whole backup, as far as its export version shows that. */

@@ -1,38 +1,35 @@
 package dev.attest.cli.importer;
 
-import dev.attest.execution.ReplayDigest;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.ReplayDigest;
 import dev.attest.harness.cluster.ClusterAdmin;
-import dev.attest.log.OffsetRange;
-import dev.attest.payments.Payments;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the tasks of an application at a snapshot's positions, and takes the input over. Every step can be repeated. */
 final class Cutover {
     static final String ACCEPT_DIFFERENT_RESULTS = "--accept-different-results";
 
-private static final long POLL_INTERVAL_MS = 500;
+    private static final long POLL_INTERVAL_MS = 500;
 
     /** The tasks have caught up if they are where the old system was this many polls ago. Their published offsets lag. */
     private static final int MAX_LAG_POLLS = 6;
@@ -46,8 +43,8 @@ private static final long POLL_INTERVAL_MS = 500;
     private final InputOffsets input;
     private final List<SnapshotPosition> positions;
     private final RangeReader reader;
-private final Options options;
-private final PrintWriter output;
+    private final Options options;
+    private final PrintWriter output;
     private final long[] startOffsets;
     private final long[] logStarts;
     private SortedMap<String, String> properties = new TreeMap<>();
@@ -64,14 +61,23 @@ private final PrintWriter output;
      *
      * @param isOldSystemStopped whether the takeover needs neither a visible stop nor a complete {@link ProducerFence}
      */
-    record Options(@Nullable String groupId, boolean isOldSystemStopped, boolean acceptsMissingImports, boolean acceptsDifferentResults) {}
+    record Options(
+            @Nullable String groupId,
+            boolean isOldSystemStopped,
+            boolean acceptsMissingImports,
+            boolean acceptsDifferentResults) {}
 
     Cutover(
             AttestConfig config,
             TaskReports tasks,
             InputOffsets input,
             List<SnapshotPosition> positions,
-            RangeReader reader, Options options, PrintWriter output) { this.config = config; this.reader = reader; this.options = options;
+            RangeReader reader,
+            Options options,
+            PrintWriter output) {
+        this.config = config;
+        this.reader = reader;
+        this.options = options;
         session = tasks.session();
         this.tasks = tasks;
         this.input = input;
@@ -83,7 +89,8 @@ private final PrintWriter output;
     }
 
     /** Returns once every task has committed that it writes the results from its final offset on. */
-    void runCutover(@Nullable GroupFence fence, ReplayCheck replay) throws IOException, InterruptedException, ExecutionException {
+    void runCutover(@Nullable GroupFence fence, ReplayCheck replay)
+            throws IOException, InterruptedException, ExecutionException {
         String groupId = options.groupId();
         if (groupId != null) {
             checkGroup(groupId);
@@ -104,17 +111,17 @@ private final PrintWriter output;
         session.waitForAllTasks();
     }
 
-    /** Returns once every task has committed its start offset. */ private void startTasks() throws IOException, InterruptedException {
+    /** Returns once every task has committed its start offset. */
+    private void startTasks() throws IOException, InterruptedException {
         properties = tasks.readProperties();
         List<InputProgress> progress = tasks.readProgress();
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
         positions.forEach(position ->
                 checkTask(position, getState(progress.get(position.partition())), logEnds[position.partition()]));
         restore = new RestoreState(properties);
-restore.checkCutover(positions, input.description().topicId().toString());
+        restore.checkCutover(positions, input.description().topicId().toString());
         if (progress.stream().map(this::getState).anyMatch(HandoverState.HELD::equals)) {
             ImportReceipts.requireFinishedImports(properties);
-            
         }
         Optional.ofNullable(positions.get(0).content()).ifPresent(this::checkOutput);
         if (!properties.containsKey(RestoreState.IMPORTED)
@@ -142,7 +149,9 @@ restore.checkCutover(positions, input.description().topicId().toString());
         TaskContent content = positions.get(0).content();
         boolean isExportedGroup = content != null && content.applicationId().equals(groupId);
         isApplicationGroup = isExportedGroup
-                || Predecessors.isApplication(groupId, ClusterAdmin.getResult(input.admin().listTopics().names()));
+                || Predecessors.isApplication(
+                        groupId,
+                        ClusterAdmin.getResult(input.admin().listTopics().names()));
         isSourceGroup = content == null ? isApplicationGroup : isExportedGroup;
         long[] offsets = checkGroupOffsets(groupId, input.fetchCommitted(groupId));
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
@@ -181,12 +190,13 @@ restore.checkCutover(positions, input.description().topicId().toString());
         boolean isKnownStopped = options.isOldSystemStopped();
         ApplicationMetadata metadata = tasks.readMetadata();
         String outputTopic = metadata.findOutputTopic().orElseThrow();
-        
+
         List<long[]> history = new ArrayList<>();
         String memberSeen = MEMBER_SEEN_PREFIX + DigestUtils.sha256Hex(groupId);
         boolean hasTakenOver = handovers.stream().anyMatch(HandoverState::isFinal);
         boolean isStopDetectable = isKnownStopped || hasTakenOver || properties.containsKey(memberSeen);
-        ProducerFence producers = new ProducerFence(config, input.admin(), groupId, outputTopic, isKnownStopped || hasTakenOver, output::println);
+        ProducerFence producers = new ProducerFence(
+                config, input.admin(), groupId, outputTopic, isKnownStopped || hasTakenOver, output::println);
         if (!isApplicationGroup) {
             producers.reportGap();
         }
@@ -217,12 +227,13 @@ restore.checkCutover(positions, input.description().topicId().toString());
                             "Caught up, but consumer group " + groupId
                                     + " has no member that could show a stop. Stop the old system, then repeat this command with --old-system-stopped");
                 }
-                
-                var committed = fence.pollFinalOffsets(input.listPartitions(), () -> isApplicationGroup || producers.pollFence());
+
+                var committed = fence.pollFinalOffsets(
+                        input.listPartitions(), () -> isApplicationGroup || producers.pollFence());
                 if (committed.isPresent()) {
                     long[] finalOffsets = checkGroupOffsets(groupId, committed.get());
                     requireNoOverlap(groupId, finalOffsets);
-                    
+
                     return finalOffsets;
                 }
             }
@@ -256,13 +267,16 @@ restore.checkCutover(positions, input.description().topicId().toString());
         for (SnapshotPosition position : listPendingPositions()) {
             int task = position.partition();
             // A repeated import precedes the replay, so it changes the totals of earlier results.
-            String difference = scan.getDigest(task).describeDifference(
-                    ReplayDigest.fromProgress(progress.get(task), input.description().name()),
-                    /* comparesValues= */ !properties.containsKey(RestoreState.IMPORTED_ROWS));
+            String difference = scan.getDigest(task)
+                    .describeDifference(
+                            ReplayDigest.fromProgress(
+                                    progress.get(task), input.description().name()),
+                            /* comparesValues= */ !properties.containsKey(RestoreState.IMPORTED_ROWS));
             if (difference != null && !options.acceptsDifferentResults()) {
                 throw new IllegalStateException("In task " + task + ", " + difference
                         + ". Restore a later backup, or into a new application with the window, the partitioner and the imports"
-                        + " that the old one had. To continue after its last results with the replayed state, pass " + ACCEPT_DIFFERENT_RESULTS);
+                        + " that the old one had. To continue after its last results with the replayed state, pass "
+                        + ACCEPT_DIFFERENT_RESULTS);
             }
         }
         return offsets;
@@ -287,7 +301,9 @@ restore.checkCutover(positions, input.description().topicId().toString());
 
     /** Returns the positions of the tasks that had not taken over when the command began. */
     private List<SnapshotPosition> listPendingPositions() {
-        return positions.stream().filter(position -> !handovers.get(position.partition()).isFinal()).toList();
+        return positions.stream()
+                .filter(position -> !handovers.get(position.partition()).isFinal())
+                .toList();
     }
 
     private Predecessors findPredecessors() {

@@ -56,10 +56,14 @@ public final class CutoverCommand implements Callable<Integer> {
                     "Confirms that the old system has stopped for good. Without --start-from-group, results then start at the snapshot's positions.")
     boolean isOldSystemStopped;
 
-    @Option(names = RepeatedImportCheck.OPTION, description = "Takes over although the old application can have imported rows that this one lacks.")
+    @Option(
+            names = RepeatedImportCheck.OPTION,
+            description = "Takes over although the old application can have imported rows that this one lacks.")
     boolean acceptsMissingImports;
 
-    @Option(names = Cutover.ACCEPT_DIFFERENT_RESULTS, description = "Takes over although the replay has not reproduced the old application's results.")
+    @Option(
+            names = Cutover.ACCEPT_DIFFERENT_RESULTS,
+            description = "Takes over although the replay has not reproduced the old application's results.")
     boolean acceptsDifferentResults;
 
     @Option(
@@ -148,10 +152,11 @@ public final class CutoverCommand implements Callable<Integer> {
         }
         try (ReplayCheck replay = new ReplayCheck(connection, input);
                 ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
-RangeReader reader = new RangeReader(connection);
+                RangeReader reader = new RangeReader(connection);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
             TaskReports tasks = new TaskReports(session, changelog, applicationId);
-            var options = new Cutover.Options(groupId, isOldSystemStopped, acceptsMissingImports, acceptsDifferentResults);
+            var options =
+                    new Cutover.Options(groupId, isOldSystemStopped, acceptsMissingImports, acceptsDifferentResults);
             try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {
                 new Cutover(config, tasks, input, positions, reader, options, output).runCutover(fence, replay);
                 recorder.markSucceeded(List.of());

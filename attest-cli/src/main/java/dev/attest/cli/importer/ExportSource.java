@@ -1,9 +1,9 @@
 package dev.attest.cli.importer;
 
-import dev.attest.execution.ReplayExpectation;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Topics;
 import dev.attest.payments.Payments;
@@ -77,7 +77,8 @@ final class ExportSource {
             throw new IllegalStateException("Task " + partition + " is halted: " + halt.reason() + REMEDY);
         }
         if (ReplayExpectation.isPending(progress)) {
-            throw new IllegalStateException("Task " + partition + " has not verified its replay of lost commits" + REMEDY);
+            throw new IllegalStateException(
+                    "Task " + partition + " has not verified its replay of lost commits" + REMEDY);
         }
         for (String topic : pinnedIds.keySet()) {
             if (HandoverState.fromProgress(progress, topic).equals(HandoverState.HELD)) {

@@ -1,6 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.Set;
 import dev.attest.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,7 +34,7 @@ final class FileImport {
     private final PrintWriter output;
     private final Map<Field, String> row = new EnumMap<>(Field.class);
     private boolean isFirstRow = true;
-private boolean hasTotals;
+    private boolean hasTotals;
     private @Nullable String backupVersion;
 
     FileImport(Path file, PrintWriter output) {
@@ -47,7 +47,12 @@ private boolean hasTotals;
      * total until the files before it are sent.
      *
      * @param filesWithTotals a concurrent set, to which a job adds its file if that has a total
-     */ static List<Jobs.Job> createJobs( List<ResumePoint> resumePoints, Supplier<ImportWriter> writers, Set<Path> filesWithTotals, PrintWriter output) {
+     */
+    static List<Jobs.Job> createJobs(
+            List<ResumePoint> resumePoints,
+            Supplier<ImportWriter> writers,
+            Set<Path> filesWithTotals,
+            PrintWriter output) {
         List<Jobs.Job> jobs = new ArrayList<>();
         List<CountDownLatch> completions =
                 resumePoints.stream().map(unused -> new CountDownLatch(1)).toList();
@@ -55,8 +60,10 @@ private boolean hasTotals;
             int index = jobs.size();
             jobs.add(() -> {
                 FileImport pass = new FileImport(resumePoint.getFile(), output);
-pass.sendRows(writers.get(), resumePoint, completions.subList(0, index));
-if (pass.hasTotals) { filesWithTotals.add(resumePoint.getFile()); }
+                pass.sendRows(writers.get(), resumePoint, completions.subList(0, index));
+                if (pass.hasTotals) {
+                    filesWithTotals.add(resumePoint.getFile());
+                }
                 completions.get(index).countDown();
             });
         }
@@ -154,7 +161,7 @@ if (pass.hasTotals) { filesWithTotals.add(resumePoint.getFile()); }
             throw new InvalidRowException("the file mixes rows of a backup with other rows");
         }
         backupVersion = version;
-hasTotals |= row.containsKey(Field.TOTAL_MINOR);
+        hasTotals |= row.containsKey(Field.TOTAL_MINOR);
         isFirstRow = false;
         return hasRow;
     }

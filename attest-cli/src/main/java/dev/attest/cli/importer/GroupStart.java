@@ -1,12 +1,12 @@
 package dev.attest.cli.importer;
 
-import dev.attest.harness.cluster.ClusterAdmin;
-import dev.attest.config.ConfigurationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.RunningWorker;
 import dev.attest.cli.ConnectionOptions;
+import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
+import dev.attest.harness.cluster.ClusterAdmin;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;
@@ -39,18 +39,23 @@ public final class GroupStart {
     }
 
     /** Refuses a group without offsets, unless the application has positions of its own, in which case it returns nothing. */
-    public static Optional<GroupStart> checkGroup(ConnectionOptions connection, String inputTopic, String groupId, boolean startsTasks) {
+    public static Optional<GroupStart> checkGroup(
+            ConnectionOptions connection, String inputTopic, String groupId, boolean startsTasks) {
         Admin admin = connection.connectAdmin();
         boolean isUsed = false;
         try {
             InputOffsets input = InputOffsets.open(admin, inputTopic);
             GroupStart start = new GroupStart(connection, input, groupId);
             boolean hasOffsets = !input.fetchCommitted(groupId).isEmpty();
-            boolean isNew = input.fetchCommitted(connection.createConfig().getApplicationId()).isEmpty();
+            boolean isNew = input.fetchCommitted(connection.createConfig().getApplicationId())
+                    .isEmpty();
             if (isNew && !hasOffsets) {
                 throw input.createMissingGroupError(groupId);
             }
-            if (isNew && startsTasks && Predecessors.isApplication(groupId, ClusterAdmin.getResult(admin.listTopics().names()))) {
+            if (isNew
+                    && startsTasks
+                    && Predecessors.isApplication(
+                            groupId, ClusterAdmin.getResult(admin.listTopics().names()))) {
                 throw new ConfigurationException("Consumer group " + groupId
                         + " is that of an attest application, whose workers are no members and whose results can follow its offsets."
                         + " Add --await-cutover, and take over with 'attest cutover'");
@@ -70,7 +75,8 @@ public final class GroupStart {
 
     /** Runs until the process ends. Without {@code startsTasks}, it only renews and monitors the fence of {@code attest cutover}. */
     public void startThread(boolean startsTasks, boolean isOldSystemStopped, String outputTopic, RunningWorker worker) {
-        ProducerFence producers = new ProducerFence(connection.createConfig(), input.admin(), groupId, outputTopic, isOldSystemStopped, LOG::info);
+        ProducerFence producers = new ProducerFence(
+                connection.createConfig(), input.admin(), groupId, outputTopic, isOldSystemStopped, LOG::info);
         OldGroupMonitor monitor = new OldGroupMonitor(connection.createConfig(), input, groupId, worker);
         Thread thread = new Thread(() -> runLoop(startsTasks, producers, monitor), "attest-group-fence");
         thread.setDaemon(true);

@@ -1,15 +1,16 @@
 package dev.attest.cli.importer;
 
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.stream.IntStream;
 import dev.attest.log.OffsetRange;
-import java.util.Map;
 import java.util.ArrayList;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Accounts for each offset of one application's import topic since a backup, by its {@link ImportHistory} or by the record itself. */
 final class ImportAudit {
     private final List<Long> startOffsets;
@@ -26,13 +27,25 @@ final class ImportAudit {
      * @param acceptsBackup whether a restore among {@code runs} is the application's initial state, which the backup replaces
      * @param mayHaveRows whether a range of a partition has rows, or deleted records
      */
-    ImportAudit(List<ImportRun> runs, List<Long> startOffsets, List<Long> endOffsets, boolean acceptsBackup, BiPredicate<Integer, OffsetRange> mayHaveRows) {
+    ImportAudit(
+            List<ImportRun> runs,
+            List<Long> startOffsets,
+            List<Long> endOffsets,
+            boolean acceptsBackup,
+            BiPredicate<Integer, OffsetRange> mayHaveRows) {
         this.startOffsets = startOffsets;
         this.endOffsets = endOffsets;
         this.mayHaveRows = mayHaveRows;
         for (int index = 0; index < runs.size(); index++) {
             ImportRun run = runs.get(index);
-            addRun(run, runs.stream().skip(index).filter(later -> later.completesRun(run)).findFirst().orElse(null), acceptsBackup);
+            addRun(
+                    run,
+                    runs.stream()
+                            .skip(index)
+                            .filter(later -> later.completesRun(run))
+                            .findFirst()
+                            .orElse(null),
+                    acceptsBackup);
         }
         for (int partition = 0; partition < startOffsets.size() && unknownRows == null; partition++) {
             checkGaps(partition);
@@ -56,7 +69,8 @@ final class ImportAudit {
      */
     static List<ImportRun.File> listMissingFiles(List<ImportRun.File> expected, List<ImportRun.File> actual) {
         Map<String, Integer> lastIndexes = new HashMap<>();
-        IntStream.range(0, actual.size()).forEach(index -> lastIndexes.put(actual.get(index).getContentKey(), index));
+        IntStream.range(0, actual.size())
+                .forEach(index -> lastIndexes.put(actual.get(index).getContentKey(), index));
         Map<String, ImportRun.File> lastImports = new LinkedHashMap<>();
         for (ImportRun.File file : expected) {
             lastImports.remove(file.getContentKey());
@@ -87,16 +101,25 @@ final class ImportAudit {
         if (partitions.isEmpty()) {
             return;
         }
-        boolean isEndedCutover = run.files().isEmpty() && !run.hasBackup() && !run.endOffsets().isEmpty();
+        boolean isEndedCutover =
+                run.files().isEmpty() && !run.hasBackup() && !run.endOffsets().isEmpty();
         if (isEndedCutover) {
             explainedSpans.add(span);
         } else if (completion != null && (acceptsBackup || !run.hasBackup())) {
             explainedSpans.add(span);
             files.addAll(completion.files());
-        } else if (partitions.stream().anyMatch(partition -> mayHaveRows(partition, span.startOffsets().get(partition), span.endOffsets().get(partition)))) {
+        } else if (partitions.stream()
+                .anyMatch(partition -> mayHaveRows(
+                        partition,
+                        span.startOffsets().get(partition),
+                        span.endOffsets().get(partition)))) {
             unknownRows = run.hasBackup()
                     ? "it has imported a backup"
-                    : "a command has not succeeded" + run.listNames().stream().findFirst().map(name -> " with file " + name).orElse("");
+                    : "a command has not succeeded"
+                            + run.listNames().stream()
+                                    .findFirst()
+                                    .map(name -> " with file " + name)
+                                    .orElse("");
         }
     }
 
@@ -107,7 +130,8 @@ final class ImportAudit {
         long offset = startOffsets.get(partition);
         for (Span span : spans) {
             if (mayHaveRows(partition, offset, span.startOffsets().get(partition))) {
-                unknownRows = "no recorded command has written partition " + partition + " of its import topic from offset " + offset;
+                unknownRows = "no recorded command has written partition " + partition
+                        + " of its import topic from offset " + offset;
                 return;
             }
             offset = Math.max(offset, span.endOffsets().get(partition));

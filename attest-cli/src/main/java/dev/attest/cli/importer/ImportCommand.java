@@ -1,8 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.Partitioner;
@@ -23,8 +20,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -89,7 +89,7 @@ public final class ImportCommand implements Callable<Integer> {
     List<Path> files = new ArrayList<>();
 
     private final Set<Path> filesWithTotals = ConcurrentHashMap.newKeySet();
-private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
+    private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -137,7 +137,7 @@ private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
         String mismatch = PartitionerCheck.findMismatch(
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
         Map<Path, UUID> checksums = computeChecksums(backup);
-try (ImportSession session = topic.openSession(connection, timeout, output);
+        try (ImportSession session = topic.openSession(connection, timeout, output);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
             TaskReports tasks = new TaskReports(session, changelog, topic.applicationId());
             tasks.readMetadata().requireInput(inputTopic);
@@ -153,7 +153,12 @@ try (ImportSession session = topic.openSession(connection, timeout, output);
         return Main.SUCCESS;
     }
 
-    private void sendFiles(TaskReports tasks, ImportTopic topic, TopicDescription input, @Nullable Backup backup, @Nullable String mismatch)
+    private void sendFiles(
+            TaskReports tasks,
+            ImportTopic topic,
+            TopicDescription input,
+            @Nullable Backup backup,
+            @Nullable String mismatch)
             throws IOException, InterruptedException {
         ImportSession session = tasks.session();
         List<ResumePoint> resumePoints = new ArrayList<>();
@@ -161,38 +166,42 @@ try (ImportSession session = topic.openSession(connection, timeout, output);
             resumePoints.add(
                     new ResumePoint(progressDirectory, file, topic.description().topicId() + "/" + partitioner));
         }
-            Restore restore = backup == null ? null : new Restore(backup, tasks, input, partitioner);
-            int writerCount = Math.min(threadCount, files.size());
-            List<Jobs.Job> jobs = FileImport.createJobs(
-                    resumePoints, () -> new ImportWriter(session, partitioner, mismatch, writerCount), filesWithTotals, output);
-            boolean isResumed = false;
-            for (ResumePoint resumePoint : resumePoints) {
-                isResumed |= resumePoint.readRowCount() > 0;
+        Restore restore = backup == null ? null : new Restore(backup, tasks, input, partitioner);
+        int writerCount = Math.min(threadCount, files.size());
+        List<Jobs.Job> jobs = FileImport.createJobs(
+                resumePoints,
+                () -> new ImportWriter(session, partitioner, mismatch, writerCount),
+                filesWithTotals,
+                output);
+        boolean isResumed = false;
+        for (ResumePoint resumePoint : resumePoints) {
+            isResumed |= resumePoint.readRowCount() > 0;
+        }
+        long[] startOffsets = session.runImport(computeImportId(), () -> {
+            requireNoReplay(tasks);
+            if (tasks.readMetadata().hasLevel3()) {
+                session.sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ false));
+                session.flushBatches();
             }
-            long[] startOffsets = session.runImport(computeImportId(), () -> {
-                requireNoReplay(tasks);
-                if (tasks.readMetadata().hasLevel3()) {
-                    session.sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ false));
-                    session.flushBatches();
-                }
-                if (restore != null) {
-                    restore.sendPreamble();
-                }
-                Jobs.runJobs(jobs, writerCount);
-            });
-            for (ResumePoint resumePoint : resumePoints) {
-                resumePoint.checkFileUnchanged();
+            if (restore != null) {
+                restore.sendPreamble();
             }
-            // After a refusal, the next run must send every row again.
-            for (ResumePoint resumePoint : resumePoints) {
-                resumePoint.delete();
-            }
-            if (isResumed) {
-                // A task can have refused a batch of the earlier run.
-                Arrays.fill(startOffsets, 0);
-            }
-            confirmImport(tasks, startOffsets, restore, backup == null || !backup.files().containsAll(files));
-}
+            Jobs.runJobs(jobs, writerCount);
+        });
+        for (ResumePoint resumePoint : resumePoints) {
+            resumePoint.checkFileUnchanged();
+        }
+        // After a refusal, the next run must send every row again.
+        for (ResumePoint resumePoint : resumePoints) {
+            resumePoint.delete();
+        }
+        if (isResumed) {
+            // A task can have refused a batch of the earlier run.
+            Arrays.fill(startOffsets, 0);
+        }
+        confirmImport(
+                tasks, startOffsets, restore, backup == null || !backup.files().containsAll(files));
+    }
 
     /** Covers the files that are not of {@code backup}. */
     private Map<Path, UUID> computeChecksums(@Nullable Backup backup) throws IOException, InterruptedException {
@@ -209,7 +218,11 @@ try (ImportSession session = topic.openSession(connection, timeout, output);
     private List<ImportRun.File> describeFiles(Map<Path, UUID> checksums) {
         return files.stream()
                 .filter(checksums::containsKey)
-                .map(file -> new ImportRun.File(String.valueOf(file.getFileName()), Objects.requireNonNull(checksums.get(file)), partitioner.toString(), filesWithTotals.contains(file)))
+                .map(file -> new ImportRun.File(
+                        String.valueOf(file.getFileName()),
+                        Objects.requireNonNull(checksums.get(file)),
+                        partitioner.toString(),
+                        filesWithTotals.contains(file)))
                 .toList();
     }
 

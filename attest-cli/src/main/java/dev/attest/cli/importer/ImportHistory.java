@@ -1,20 +1,21 @@
 package dev.attest.cli.importer;
 
-import java.util.List;
+import dev.attest.control.WireReader;
+import dev.attest.control.WireWriter;
+import dev.attest.log.Log;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.Topics;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
-import org.apache.kafka.common.TopicPartition;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import dev.attest.log.OffsetRange;
-import dev.attest.runtime.BlockingScheduling;
-import dev.attest.log.Log;
-import java.util.LinkedHashMap;
-import dev.attest.log.Topics;
-import java.util.Map;
-import java.nio.charset.StandardCharsets;
-import dev.attest.control.WireReader;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import dev.attest.control.WireWriter;
+
 /**
  * The commands that have written an application's import topic. They are records of its control topic, which workers
  * skip, because the import topic is truncated, and a restore usually follows a loss of the changelog.
@@ -72,7 +73,13 @@ final class ImportHistory {
     }
 
     void writeSuccessor(Log log, String successorId) {
-        appendValue(log, SUCCESSOR_KEY, new WireWriter(FORMAT_VERSION).writeLong(SUCCESSOR_TYPE).writeString(successorId).toByteArray());
+        appendValue(
+                log,
+                SUCCESSOR_KEY,
+                new WireWriter(FORMAT_VERSION)
+                        .writeLong(SUCCESSOR_TYPE)
+                        .writeString(successorId)
+                        .toByteArray());
     }
 
     /** Replaces the entry {@code runId}, and removes the oldest ones above the size limit. */
@@ -84,7 +91,8 @@ final class ImportHistory {
             return;
         }
         appendValue(log, KEY_PREFIX + runId, value);
-        long totalBytes = values.values().stream().mapToLong(bytes -> bytes.length).sum();
+        long totalBytes =
+                values.values().stream().mapToLong(bytes -> bytes.length).sum();
         for (var entries = values.entrySet().iterator(); totalBytes > MAX_HISTORY_BYTES; entries.remove()) {
             var oldest = entries.next();
             appendValue(log, oldest.getKey(), null);
@@ -95,7 +103,9 @@ final class ImportHistory {
     private void appendValue(Log log, String key, byte @Nullable [] value) {
         BlockingScheduling scheduling = new BlockingScheduling();
         Request<Long> append = new Request<>(
-                "append to " + control, scheduling, () -> log.append(control, key.getBytes(StandardCharsets.UTF_8), value));
+                "append to " + control,
+                scheduling,
+                () -> log.append(control, key.getBytes(StandardCharsets.UTF_8), value));
         scheduling.waitUntil("an append to " + control + ", which needs the ACL Write", append::poll);
     }
 

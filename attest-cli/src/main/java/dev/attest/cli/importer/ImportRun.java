@@ -1,16 +1,17 @@
 package dev.attest.cli.importer;
 
-import java.io.IOException;
-import java.util.List;
-import java.util.UUID;
-import java.nio.ByteBuffer;
-import org.apache.commons.codec.digest.DigestUtils;
-import java.util.TreeSet;
 import dev.attest.control.WireReader;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.attest.control.WireWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
+
 /**
  * One command's writes to the import topic, as an entry of the {@link ImportHistory}.
  *
@@ -51,10 +52,12 @@ record ImportRun(
 
     void writeFields(WireWriter writer) {
         writer.writeString(topicId)
-                .writeList(files, file -> writer.writeString(file.name())
-                        .writeUuid(file.checksum())
-                        .writeString(file.partitioner())
-                        .writeLong(file.hasTotals() ? 1 : 0))
+                .writeList(
+                        files,
+                        file -> writer.writeString(file.name())
+                                .writeUuid(file.checksum())
+                                .writeString(file.partitioner())
+                                .writeLong(file.hasTotals() ? 1 : 0))
                 .writeLong(hasBackup ? 1 : 0)
                 .writeLong(hasSucceeded ? 1 : 0)
                 .writeList(startOffsets, writer::writeLong)
@@ -64,7 +67,8 @@ record ImportRun(
     static ImportRun readFields(WireReader reader) {
         return new ImportRun(
                 reader.readString(),
-                reader.readList(() -> new File(reader.readString(), reader.readUuid(), reader.readString(), reader.readLong() != 0)),
+                reader.readList(() ->
+                        new File(reader.readString(), reader.readUuid(), reader.readString(), reader.readLong() != 0)),
                 reader.readLong() != 0,
                 reader.readLong() != 0,
                 reader.readList(reader::readLong),

@@ -1,26 +1,27 @@
 package dev.attest.cli.importer;
 
-import dev.attest.store.FeatureLevel;
-import java.util.List;
-import org.apache.kafka.common.errors.AuthorizationException;
-import dev.attest.store.StoreException;
-import java.util.stream.IntStream;
-import dev.attest.config.AttestConfig;
-import dev.attest.payments.Payments;
-import dev.attest.store.InputProgress;
-import java.util.Optional;
-import dev.attest.execution.HandoverState;
-import java.io.PrintWriter;
-import dev.attest.runtime.BlockingScheduling;
-import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.config.AttestConfig;
+import dev.attest.execution.HandoverState;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Topics;
-import java.util.TreeSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StoreException;
+import java.io.PrintWriter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The attest applications that a cut-over replaces: the exported one, the one that is named as the old group, and each
  * other one that has started on the same input and output, such as an earlier restore.
@@ -36,7 +37,13 @@ final class Predecessors {
     private final Set<String> importerIds = new LinkedHashSet<>();
     private final Set<String> outputTopics = new TreeSet<>();
 
-    Predecessors(AttestConfig config, InputOffsets input, RangeReader reader, TaskReports tasks, RestoreState restore, @Nullable String groupId) {
+    Predecessors(
+            AttestConfig config,
+            InputOffsets input,
+            RangeReader reader,
+            TaskReports tasks,
+            RestoreState restore,
+            @Nullable String groupId) {
         this.config = config;
         this.input = input;
         this.reader = reader;
@@ -59,7 +66,9 @@ final class Predecessors {
         if (groupId != null && (isExported(groupId) || isApplication(groupId, topicNames))) {
             writerIds.add(groupId);
             importerIds.add(groupId);
-            outputTopics.add(findMetadata(groupId).flatMap(ApplicationMetadata::findOutputTopic).orElse(outputTopic));
+            outputTopics.add(findMetadata(groupId)
+                    .flatMap(ApplicationMetadata::findOutputTopic)
+                    .orElse(outputTopic));
         }
         // After a reset, the exported application has this one's ID.
         writerIds.remove(tasks.applicationId());
@@ -87,7 +96,8 @@ final class Predecessors {
 
     void fenceApplications(PrintWriter output) {
         for (String id : writerIds) {
-            ApplicationFence.fencePredecessor(config, input.admin(), id, input.listPartitions().size());
+            ApplicationFence.fencePredecessor(
+                    config, input.admin(), id, input.listPartitions().size());
             output.println("Halted and fenced application " + id + ".");
         }
     }
@@ -95,8 +105,12 @@ final class Predecessors {
     /** Tells a later restore that the new application has taken their imports over. */
     void recordSuccessor() {
         // A worker of 0.1.0 would refuse the record.
-        writerIds.stream().filter(id -> findMetadata(id).filter(metadata -> metadata.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2)).isPresent())
-                .forEach(id -> ImportHistory.readHistory(reader, id).writeSuccessor(tasks.changelog().getLog(), tasks.applicationId()));
+        writerIds.stream()
+                .filter(id -> findMetadata(id)
+                        .filter(metadata -> metadata.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2))
+                        .isPresent())
+                .forEach(id -> ImportHistory.readHistory(reader, id)
+                        .writeSuccessor(tasks.changelog().getLog(), tasks.applicationId()));
     }
 
     private void inspectApplication(String id, ApplicationMetadata own, String outputTopic) {
@@ -107,7 +121,8 @@ final class Predecessors {
         try {
             successors = listSuccessors(id);
             if (!findMetadata(id)
-                    .map(other -> other.sharesTopic(own, input.description().name()) && other.sharesTopic(own, outputTopic))
+                    .map(other ->
+                            other.sharesTopic(own, input.description().name()) && other.sharesTopic(own, outputTopic))
                     .orElseGet(() -> !input.fetchCommitted(id).isEmpty())) {
                 return;
             }
@@ -121,7 +136,8 @@ final class Predecessors {
             writerIds.add(id);
         }
         // The backup has the imports of the applications that the exported one has replaced.
-        if (handovers.stream().anyMatch(HandoverState::isFinal) && successors.stream().noneMatch(this::isExported)) {
+        if (handovers.stream().anyMatch(HandoverState::isFinal)
+                && successors.stream().noneMatch(this::isExported)) {
             importerIds.add(id);
             outputTopics.add(outputTopic);
         }
@@ -130,7 +146,9 @@ final class Predecessors {
     /** An earlier restore can have been reset. */
     private void addDeletedSuccessor() {
         if (exportedId != null) {
-            listSuccessors(exportedId).stream().filter(id -> !isApplication(id, topicNames)).forEach(importerIds::add);
+            listSuccessors(exportedId).stream()
+                    .filter(id -> !isApplication(id, topicNames))
+                    .forEach(importerIds::add);
         }
     }
 
@@ -154,7 +172,8 @@ final class Predecessors {
                     .mapToObj(partition -> TaskReports.readLastProgress(changelog, partition))
                     .map(progress -> progress.equals(InputProgress.INITIAL)
                             ? withoutCommit
-                            : HandoverState.fromProgress(progress, input.description().name()))
+                            : HandoverState.fromProgress(
+                                    progress, input.description().name()))
                     .toList();
         } catch (LogDamageException | StoreException e) {
             return List.of(HandoverState.NONE);

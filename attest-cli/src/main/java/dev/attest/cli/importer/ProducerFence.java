@@ -1,24 +1,23 @@
 package dev.attest.cli.importer;
 
-import dev.attest.log.BatchHeader;
 import dev.attest.cli.BatchIterator;
 import dev.attest.config.AttestConfig;
-import java.util.Arrays;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.HashSet;
-import dev.attest.log.Log;
-import java.nio.ByteBuffer;
 import dev.attest.config.ConfigurationException;
-import java.nio.charset.StandardCharsets;
-import dev.attest.log.kafka.KafkaLog;
-import java.util.function.Predicate;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.BatchHeader;
+import dev.attest.log.Log;
+import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +28,7 @@ import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -59,10 +59,17 @@ final class ProducerFence {
     private long @Nullable [] outputEnds;
 
     /** {@code gap} is the reason why the old system can have other producers than {@code transactionalIds}, or null. */
-    private record OldProducers(SortedSet<String> transactionalIds, @Nullable String gap) {}
+    private record OldProducers(
+            SortedSet<String> transactionalIds, @Nullable String gap) {}
 
     /** @param isKnownStopped whether the operator has confirmed the end of the old system, so that the fence may be incomplete */
-    ProducerFence(AttestConfig config, Admin admin, String groupId, String outputTopic, boolean isKnownStopped, Consumer<String> reporter) {
+    ProducerFence(
+            AttestConfig config,
+            Admin admin,
+            String groupId,
+            String outputTopic,
+            boolean isKnownStopped,
+            Consumer<String> reporter) {
         this.config = config;
         this.admin = admin;
         this.groupId = groupId;
@@ -73,7 +80,9 @@ final class ProducerFence {
 
     /** Tells the operator, while the old system still runs, if {@link #pollFence} would refuse. */
     void reportGap() {
-        String gap = isKnownStopped ? null : findProducers(describeTopic(outputTopic)).gap();
+        String gap = isKnownStopped
+                ? null
+                : findProducers(describeTopic(outputTopic)).gap();
         if (gap != null) {
             reporter.accept(describeRefusal(gap));
         }
@@ -124,13 +133,21 @@ final class ProducerFence {
         List<String> groupIds = ClusterAdmin.getResult(admin.listGroups().valid()).stream()
                 .map(GroupListing::groupId)
                 .toList();
-        List<TransactionListing> listings = ClusterAdmin.getResult(admin.listTransactions().all()).stream()
+        List<TransactionListing> listings = ClusterAdmin.getResult(
+                        admin.listTransactions().all())
+                .stream()
                 .filter(listing -> !isSession(listing.transactionalId(), topics))
                 .toList();
         Predicate<TransactionListing> isOld = listing -> groupProducerIds.contains(listing.producerId())
-                || isOldProducer(listing.transactionalId(), groupId, groupIds,
-                        outputWriters.contains(listing.producerId()), offsetWriters.contains(listing.producerId()));
-        if (listings.stream().filter(isOld.negate()).anyMatch(listing -> offsetWriters.contains(listing.producerId()))) {
+                || isOldProducer(
+                        listing.transactionalId(),
+                        groupId,
+                        groupIds,
+                        outputWriters.contains(listing.producerId()),
+                        offsetWriters.contains(listing.producerId()));
+        if (listings.stream()
+                .filter(isOld.negate())
+                .anyMatch(listing -> offsetWriters.contains(listing.producerId()))) {
             scanOffsetsPartition();
         }
         SortedSet<String> old = new TreeSet<>();
@@ -143,10 +160,14 @@ final class ProducerFence {
             }
         }
         if (!unidentified.isEmpty()) {
-            return new OldProducers(old, "the transactional IDs " + unidentified + " write topic " + outputTopic + ", but can be another system's");
+            return new OldProducers(
+                    old,
+                    "the transactional IDs " + unidentified + " write topic " + outputTopic
+                            + ", but can be another system's");
         }
-        
-        return new OldProducers(old, old.isEmpty() && hasRecords(output) ? "no transactional ID of it is visible" : null);
+
+        return new OldProducers(
+                old, old.isEmpty() && hasRecords(output) ? "no transactional ID of it is visible" : null);
     }
 
     /** A task that waits or replays writes only markers to {@code output}. */
@@ -154,7 +175,8 @@ final class ProducerFence {
         long[] ends = output.fetchOffsets(OffsetSpec.latest());
         try (Log log = KafkaLog.connect(config, config.getApplicationId())) {
             for (TopicPartition partition : output.listPartitions()) {
-                for (var batches = new BatchIterator(log, partition, 0, ends[partition.partition()]); batches.hasNext(); ) {
+                for (var batches = new BatchIterator(log, partition, 0, ends[partition.partition()]);
+                        batches.hasNext(); ) {
                     if (!batches.next().isMarker()) {
                         return true;
                     }
@@ -168,7 +190,10 @@ final class ProducerFence {
     private void scanOffsetsPartition() {
         TopicPartition partition = findOffsetsPartition();
         byte[] name = groupId.getBytes(StandardCharsets.UTF_8);
-        byte[] field = ByteBuffer.allocate(Short.BYTES + name.length).putShort((short) name.length).put(name).array();
+        byte[] field = ByteBuffer.allocate(Short.BYTES + name.length)
+                .putShort((short) name.length)
+                .put(name)
+                .array();
         int fieldEnd = Short.BYTES + field.length;
         try (Log log = KafkaLog.connect(config, config.getApplicationId())) {
             long endOffset = log.getOffsets(partition).join().end();
@@ -178,7 +203,8 @@ final class ProducerFence {
                 if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL
                         && batches.decodeRecords().stream()
                                 .map(ConsumerRecord::key)
-                                .anyMatch(key -> key.length >= fieldEnd && Arrays.equals(key, Short.BYTES, fieldEnd, field, 0, field.length))) {
+                                .anyMatch(key -> key.length >= fieldEnd
+                                        && Arrays.equals(key, Short.BYTES, fieldEnd, field, 0, field.length))) {
                     groupProducerIds.add(batch.producerId());
                 }
             }

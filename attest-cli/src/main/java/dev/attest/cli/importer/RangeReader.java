@@ -1,20 +1,21 @@
 package dev.attest.cli.importer;
 
-import java.util.List;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import dev.attest.config.KafkaScope;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import dev.attest.cli.ConnectionOptions;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.time.Duration;
+import dev.attest.config.KafkaScope;
 import dev.attest.log.OffsetRange;
 import dev.attest.runtime.BlockingScheduling;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
 /** Reads the committed records in offset ranges of any topic, with blocking calls. */
 final class RangeReader implements AutoCloseable {
     private final KafkaConsumer<byte[], byte[]> consumer;
@@ -26,14 +27,22 @@ final class RangeReader implements AutoCloseable {
     static KafkaConsumer<byte[], byte[]> createConsumer(ConnectionOptions connection) {
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.CONSUMER);
         // A fetch that waits at the end of one partition delays the next range.
-        settings.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest",
-                "allow.auto.create.topics", false, "fetch.max.wait.ms", 10));
+        settings.putAll(Map.of(
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "earliest",
+                "allow.auto.create.topics",
+                false,
+                "fetch.max.wait.ms",
+                10));
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
     /** Returns each partition's log start and last stable offset, or an empty list if {@code topic} does not exist. */
     List<OffsetRange> fetchRanges(String topic) {
-        List<TopicPartition> partitions = IntStream.range(0, consumer.partitionsFor(topic).size())
+        List<TopicPartition> partitions = IntStream.range(
+                        0, consumer.partitionsFor(topic).size())
                 .mapToObj(index -> new TopicPartition(topic, index))
                 .toList();
         Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
@@ -51,7 +60,8 @@ final class RangeReader implements AutoCloseable {
     }
 
     /** Returns whether a retained record of {@code range} satisfies {@code condition}. */
-    boolean hasRecord(TopicPartition partition, OffsetRange range, Predicate<ConsumerRecord<byte[], byte[]>> condition) {
+    boolean hasRecord(
+            TopicPartition partition, OffsetRange range, Predicate<ConsumerRecord<byte[], byte[]>> condition) {
         consumer.assign(List.of(partition));
         consumer.seek(partition, range.start());
         while (consumer.position(partition) < range.end()) {

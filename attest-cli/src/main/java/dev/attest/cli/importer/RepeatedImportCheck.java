@@ -1,20 +1,21 @@
 package dev.attest.cli.importer;
 
-import java.util.List;
-import java.util.Collections;
-import dev.attest.payments.Payments;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.HashSet;
-import dev.attest.log.OffsetRange;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.ArrayList;
-import dev.attest.payments.ImportContent;
-import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.config.ConfigurationException;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.OffsetRange;
+import dev.attest.payments.ImportContent;
+import dev.attest.payments.Payments;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+
 /** Refuses a cut-over to an application that lacks an import of its {@link Predecessors}. */
 record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId, int taskCount) {
     static final String OPTION = "--accept-missing-imports";
@@ -29,7 +30,8 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
             boolean isExported = predecessors.isExported(id);
             ImportAudit audit = id.equals(applicationId)
                     ? null
-                    : auditApplication(id, isExported ? backupOffsets : Collections.nCopies(taskCount, 0L), !isExported);
+                    : auditApplication(
+                            id, isExported ? backupOffsets : Collections.nCopies(taskCount, 0L), !isExported);
             String unknownRows = audit == null ? "its topics were deleted or recreated" : audit.describeUnknownRows();
             if (audit != null) {
                 expected.addAll(audit.listFiles());
@@ -45,7 +47,8 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
                         .flatMap(run -> run.files().stream())
                         .toList());
         if (!missing.isEmpty()) {
-            causes.add(missing.size() + " file(s) of " + String.join(" and ", predecessors.listImporters()) + " are missing, in this order: "
+            causes.add(missing.size() + " file(s) of " + String.join(" and ", predecessors.listImporters())
+                    + " are missing, in this order: "
                     + missing.stream()
                             .limit(MAX_LISTED_COUNT)
                             .map(file -> file.name() + " (" + file.partitioner() + ")")
@@ -53,9 +56,10 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
                     + (missing.size() > MAX_LISTED_COUNT ? " and others." : "."));
         }
         if (!causes.isEmpty()) {
-            throw new ConfigurationException("The old application can have rows that this one lacks. " + String.join(" ", causes)
-                    + " Repeat its imports since the backup; once the replay has begun, that needs a new application."
-                    + " If you have repeated them, or to omit them, pass " + OPTION);
+            throw new ConfigurationException(
+                    "The old application can have rows that this one lacks. " + String.join(" ", causes)
+                            + " Repeat its imports since the backup; once the replay has begun, that needs a new application."
+                            + " If you have repeated them, or to omit them, pass " + OPTION);
         }
     }
 
@@ -66,9 +70,14 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
         List<ImportRun> runs = ImportHistory.readHistory(reader, id).listRuns();
         Set<String> topicIds = runs.stream().map(ImportRun::topicId).collect(Collectors.toCollection(HashSet::new));
         if (!retained.isEmpty()) {
-            topicIds.add(ClusterAdmin.getResult(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).topicId().toString());
+            topicIds.add(ClusterAdmin.getResult(admin.describeTopics(List.of(topic))
+                            .topicNameValues()
+                            .get(topic))
+                    .topicId()
+                    .toString());
         }
-        var published = ClusterAdmin.getResult(admin.listConsumerGroupOffsets(id).partitionsToOffsetAndMetadata());
+        var published =
+                ClusterAdmin.getResult(admin.listConsumerGroupOffsets(id).partitionsToOffsetAndMetadata());
         if (topicIds.size() > 1
                 || (retained.isEmpty() ? published.isEmpty() : retained.size() != taskCount)
                 || runs.stream().anyMatch(run -> run.startOffsets().size() != taskCount)) {
@@ -77,17 +86,25 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
         List<Long> endOffsets = new ArrayList<>();
         for (int partition = 0; partition < taskCount; partition++) {
             OffsetAndMetadata offset = published.get(new TopicPartition(topic, partition));
-            long endOffset = Math.max(offset == null ? 0 : offset.offset(), retained.isEmpty() ? 0 : retained.get(partition).end());
+            long endOffset = Math.max(
+                    offset == null ? 0 : offset.offset(),
+                    retained.isEmpty() ? 0 : retained.get(partition).end());
             if (endOffset < startOffsets.get(partition)) {
                 return null;
             }
             endOffsets.add(endOffset);
         }
-        return new ImportAudit(runs, startOffsets, endOffsets, acceptsBackup,
+        return new ImportAudit(
+                runs,
+                startOffsets,
+                endOffsets,
+                acceptsBackup,
                 (partition, range) -> retained.isEmpty()
                         || retained.get(partition).start() > range.start()
                         || retained.get(partition).end() < range.end()
-                        || reader.hasRecord(new TopicPartition(topic, partition), range,
+                        || reader.hasRecord(
+                                new TopicPartition(topic, partition),
+                                range,
                                 record -> record.value() != null && ImportContent.hasRows(record.value())));
     }
 }

@@ -2,21 +2,13 @@ package dev.attest.cli.importer;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.status.StatusSource;
-import dev.attest.config.ConfigurationException;
-import dev.attest.config.KafkaScope;
-import dev.attest.log.OffsetRange;
-import dev.attest.payments.ImportContent;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether the tasks could take over from the old system now. */
@@ -31,7 +23,7 @@ final class ReplayCheck implements AutoCloseable {
     ReplayCheck(ConnectionOptions connection, InputOffsets input) {
         this.input = input;
         status = new StatusSource(connection.createConfig());
-consumer = RangeReader.createConsumer(connection);
+        consumer = RangeReader.createConsumer(connection);
     }
 
     /** Returns the state of a task that is not running or is stalled, or null. */

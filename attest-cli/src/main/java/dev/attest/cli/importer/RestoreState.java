@@ -1,8 +1,8 @@
 package dev.attest.cli.importer;
 
-import java.util.HashMap;
 import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +39,8 @@ final class RestoreState {
             long nextOffset,
             String topicId,
             String idsChecksum,
-            String totalsChecksum, long importOffset) {
+            String totalsChecksum,
+            long importOffset) {
         static SourceTask parseValue(String value) {
             String[] parts = value.split(",", -1);
             return new SourceTask(
@@ -48,7 +49,8 @@ final class RestoreState {
                     Long.parseLong(parts[2]),
                     parts[3],
                     parts[4],
-                    parts[5], parts.length > 6 ? Long.parseLong(parts[6]) : 0);
+                    parts[5],
+                    parts.length > 6 ? Long.parseLong(parts[6]) : 0);
         }
     }
 
@@ -65,7 +67,8 @@ final class RestoreState {
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),
                 position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
-                        + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + "," + content.importOffset());
+                        + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + ","
+                        + content.importOffset());
         if (!content.output().isEmpty()) {
             addProperty(formatSourceName(position.topicId(), content.output()), content.applicationId());
         }
@@ -85,7 +88,9 @@ final class RestoreState {
     List<Long> listImportOffsets(int taskCount) {
         Map<Integer, Long> offsets = new HashMap<>();
         listTasks().forEach(task -> offsets.put(task.partition(), task.importOffset()));
-        return IntStream.range(0, taskCount).mapToObj(partition -> offsets.getOrDefault(partition, 0L)).toList();
+        return IntStream.range(0, taskCount)
+                .mapToObj(partition -> offsets.getOrDefault(partition, 0L))
+                .toList();
     }
 
     private static String formatSourceName(String inputTopicId, String output) {

@@ -1,24 +1,25 @@
 package dev.attest.cli.importer;
 
 import dev.attest.execution.ReplayDigest;
-import java.util.List;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import java.util.HashMap;
+import dev.attest.log.OffsetRange;
+import dev.attest.payments.PaymentResults;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
-import java.util.Optional;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import dev.attest.payments.PaymentResults;
-import dev.attest.log.OffsetRange;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.Map;
-import java.nio.charset.StandardCharsets;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.concurrent.ExecutionException;
+
 /** The digests of the results that an application has committed since a snapshot, and the input offsets after them. */
 final class ResultScan {
     private static final long MIN_CHUNK_OFFSETS = 1 << 10;
@@ -57,7 +58,8 @@ final class ResultScan {
         this.reader = reader;
         this.input = input;
         inputEnds = input.fetchOffsets(OffsetSpec.latest());
-        this.positions = positions.stream().collect(Collectors.toMap(SnapshotPosition::partition, position -> position));
+        this.positions =
+                positions.stream().collect(Collectors.toMap(SnapshotPosition::partition, position -> position));
         this.groupOffsets = groupOffsets;
         endOffsets = groupOffsets.clone();
     }
@@ -80,12 +82,20 @@ final class ResultScan {
         InputOffsets output = InputOffsets.open(input.admin(), topic);
         // The marker of a committed transaction can follow the fence, so the last stable offset is no bound.
         long[] ends = output.fetchOffsets(OffsetSpec.latest());
-        long startTimeMs = positions.values().stream().mapToLong(SnapshotPosition::streamTimeMs).min().orElse(0);
+        long startTimeMs = positions.values().stream()
+                .mapToLong(SnapshotPosition::streamTimeMs)
+                .min()
+                .orElse(0);
         long[] timeOffsets = output.fetchOffsets(OffsetSpec.forTimestamp(startTimeMs));
         for (TopicPartition partition : output.listPartitions()) {
             int index = partition.partition();
-            scanPartition(partition, new OffsetRange(ranges.get(index).start(), ends[index]), timeOffsets[index], ends.length == inputEnds.length)
-                    .values().forEach(results -> addResults(partition, results));
+            scanPartition(
+                            partition,
+                            new OffsetRange(ranges.get(index).start(), ends[index]),
+                            timeOffsets[index],
+                            ends.length == inputEnds.length)
+                    .values()
+                    .forEach(results -> addResults(partition, results));
         }
     }
 
@@ -93,7 +103,8 @@ final class ResultScan {
      * Reads backwards, until each task that occurs has reached its snapshot. A partition that tasks share is read at least
      * back to {@code timeOffset}, its first offset at the snapshot's stream time.
      */
-    private Map<Integer, TaskResults> scanPartition(TopicPartition partition, OffsetRange range, long timeOffset, boolean isCopartitioned) {
+    private Map<Integer, TaskResults> scanPartition(
+            TopicPartition partition, OffsetRange range, long timeOffset, boolean isCopartitioned) {
         Map<Integer, TaskResults> tasks = new HashMap<>();
         long endOffset = range.end();
         for (long span = MIN_CHUNK_OFFSETS; endOffset > range.start(); span = Math.min(2 * span, MAX_CHUNK_OFFSETS)) {
@@ -106,7 +117,8 @@ final class ResultScan {
             boolean isExclusive = isCopartitioned && tasks.keySet().equals(Set.of(partition.partition()));
             if ((isExclusive || endOffset <= timeOffset)
                     && !tasks.isEmpty()
-                    && tasks.entrySet().stream().allMatch(task -> task.getValue().minInputOffset <= getStartOffset(task.getKey()))) {
+                    && tasks.entrySet().stream()
+                            .allMatch(task -> task.getValue().minInputOffset <= getStartOffset(task.getKey()))) {
                 break;
             }
         }
@@ -121,18 +133,26 @@ final class ResultScan {
     private void addResults(TopicPartition partition, TaskResults results) {
         Result last = results.last;
         int task = last.task();
-        if (!positions.containsKey(task) || (last.inputOffset() >= groupOffsets[task] && !hasInputOf(partition, last))) {
+        if (!positions.containsKey(task)
+                || (last.inputOffset() >= groupOffsets[task] && !hasInputOf(partition, last))) {
             return;
         }
         endOffsets[task] = Math.max(endOffsets[task], last.inputOffset() + 1);
-        digests.merge(task, results.digest, (first, second) -> new ReplayDigest(
-                first.count() + second.count(), first.decisions() + second.decisions(), first.values() + second.values()));
+        digests.merge(
+                task,
+                results.digest,
+                (first, second) -> new ReplayDigest(
+                        first.count() + second.count(),
+                        first.decisions() + second.decisions(),
+                        first.values() + second.values()));
     }
 
     /** The output can also hold the results of a former input topic. */
     private boolean hasInputOf(TopicPartition partition, Result last) {
         return last.inputOffset() < inputEnds[last.task()]
-                && reader.hasRecord(partition, new OffsetRange(last.outputOffset(), last.outputOffset() + 1),
+                && reader.hasRecord(
+                        partition,
+                        new OffsetRange(last.outputOffset(), last.outputOffset() + 1),
                         result -> reader.hasRecord(
                                 new TopicPartition(input.description().name(), last.task()),
                                 new OffsetRange(last.inputOffset(), last.inputOffset() + 1),
@@ -143,18 +163,24 @@ final class ResultScan {
     private static boolean isResultOf(ConsumerRecord<byte[], byte[]> result, ConsumerRecord<byte[], byte[]> payment) {
         Matcher fields = matchFields(result).orElseThrow();
         String id = fields.group("id");
-        boolean hasInputTimestamp = result.timestampType() == TimestampType.CREATE_TIME && payment.timestamp() >= 0 && fields.group("removed") == null;
+        boolean hasInputTimestamp = result.timestampType() == TimestampType.CREATE_TIME
+                && payment.timestamp() >= 0
+                && fields.group("removed") == null;
         return (!hasInputTimestamp || payment.timestamp() == result.timestamp())
                 && (Arrays.equals(payment.key(), result.key()) || Arrays.equals(result.key(), new byte[0]))
-                && (id == null || (payment.value() != null && id.equals(PaymentResults.parsePaymentId(payment.value()))));
+                && (id == null
+                        || (payment.value() != null && id.equals(PaymentResults.parsePaymentId(payment.value()))));
     }
 
     private static Optional<Result> parseResult(ConsumerRecord<byte[], byte[]> record) {
-        return matchFields(record).map(fields -> new Result(
-                Integer.parseInt(fields.group("partition")),
-                Long.parseLong(fields.group("offset")),
-                record.offset(),
-                ReplayDigest.ResultHash.fromResult(PaymentResults.extractDecision(record.value()), PaymentResults.extractTotal(record.value()))));
+        return matchFields(record)
+                .map(fields -> new Result(
+                        Integer.parseInt(fields.group("partition")),
+                        Long.parseLong(fields.group("offset")),
+                        record.offset(),
+                        ReplayDigest.ResultHash.fromResult(
+                                PaymentResults.extractDecision(record.value()),
+                                PaymentResults.extractTotal(record.value()))));
     }
 
     private static Optional<Matcher> matchFields(ConsumerRecord<byte[], byte[]> record) {

@@ -1,12 +1,13 @@
 package dev.attest.cli.importer;
 
-import java.util.UUID;
-import java.util.List;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import dev.attest.store.FeatureLevel;
-import dev.attest.log.Log;
-import java.util.Arrays;
 import dev.attest.cli.ConnectionOptions;
+import dev.attest.log.Log;
+import dev.attest.store.FeatureLevel;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.OffsetSpec;
+
 /** Records one command in the {@link ImportHistory}. Create it before the command's first write to the import topic. */
 final class RunRecorder implements AutoCloseable {
     private final UUID runId = UUID.randomUUID();
@@ -22,7 +23,12 @@ final class RunRecorder implements AutoCloseable {
     private List<ImportRun.File> files;
     private boolean hasSucceeded;
 
-    RunRecorder(ConnectionOptions connection, TaskReports tasks, ImportTopic importTopic, List<ImportRun.File> files, boolean hasBackup) {
+    RunRecorder(
+            ConnectionOptions connection,
+            TaskReports tasks,
+            ImportTopic importTopic,
+            List<ImportRun.File> files,
+            boolean hasBackup) {
         this.files = files;
         this.hasBackup = hasBackup;
         log = tasks.changelog().getLog();
@@ -51,7 +57,16 @@ final class RunRecorder implements AutoCloseable {
 
     private void writeRun(List<Long> endOffsets) {
         if (isEnabled) {
-            history.writeRun(log, runId, new ImportRun(topic.description().topicId().toString(), files, hasBackup, hasSucceeded, startOffsets, endOffsets));
+            history.writeRun(
+                    log,
+                    runId,
+                    new ImportRun(
+                            topic.description().topicId().toString(),
+                            files,
+                            hasBackup,
+                            hasSucceeded,
+                            startOffsets,
+                            endOffsets));
         }
     }
 }

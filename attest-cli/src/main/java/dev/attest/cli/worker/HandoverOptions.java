@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 final class HandoverOptions {
     private static final String START_FROM_GROUP = "--start-from-group";
     private static final String AWAIT_CUTOVER = "--await-cutover";
-private static final String OLD_SYSTEM_STOPPED = "--old-system-stopped";
+    private static final String OLD_SYSTEM_STOPPED = "--old-system-stopped";
 
     @Option(
             names = START_FROM_GROUP,
@@ -45,7 +45,9 @@ private static final String OLD_SYSTEM_STOPPED = "--old-system-stopped";
         if (name.equals(START_FROM_GROUP)) {
             groupId = value;
         } else if (name.equals(AWAIT_CUTOVER) && value.equals("true")) {
-            awaitsCutover = true; } else if (name.equals(OLD_SYSTEM_STOPPED) && value.equals("true")) { isOldSystemStopped = true;
+            awaitsCutover = true;
+        } else if (name.equals(OLD_SYSTEM_STOPPED) && value.equals("true")) {
+            isOldSystemStopped = true;
         } else {
             return false;
         }
@@ -57,7 +59,8 @@ private static final String OLD_SYSTEM_STOPPED = "--old-system-stopped";
             ConnectionOptions connection, JobOptions job, Function<Application, RunningWorker> starter) {
         GroupStart groupStart = groupId == null
                 ? null
-                : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover).orElse(null);
+                : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover)
+                        .orElse(null);
         RunningWorker worker = starter.apply(Payments.createApplication(
                 job.inputTopic, job.outputTopic, job.window, job.partitioner, groupStart != null || awaitsCutover));
         if (groupStart != null) {

@@ -1,6 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -308,7 +308,9 @@ class FileImportTest {
             Jobs.runJobs(
                     FileImport.createJobs(
                             resumePoints,
-                            () -> new ImportWriter(session, Partitioner.MURMUR2, partitionerMismatch, 1), ConcurrentHashMap.newKeySet(), printer),
+                            () -> new ImportWriter(session, Partitioner.MURMUR2, partitionerMismatch, 1),
+                            ConcurrentHashMap.newKeySet(),
+                            printer),
                     files.size());
         } catch (InterruptedException e) {
             throw new AssertionError(e);

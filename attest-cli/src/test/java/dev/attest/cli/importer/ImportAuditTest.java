@@ -1,9 +1,11 @@
 package dev.attest.cli.importer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ImportAuditTest {
     private static final ImportRun.File FIRST = createFile("first", 1, true);
     private static final ImportRun.File CORRECTED = createFile("first", 2, true);
@@ -12,7 +14,8 @@ class ImportAuditTest {
 
     @Test
     void listsTheRunsThatEndAfterTheBackup() {
-        ImportAudit audit = auditTruncatedTopic(15, 30, createRun(FIRST, 0, 10), createRun(SECOND, 10, 20), createRun(IDS, 20, 30));
+        ImportAudit audit =
+                auditTruncatedTopic(15, 30, createRun(FIRST, 0, 10), createRun(SECOND, 10, 20), createRun(IDS, 20, 30));
 
         assertThat(audit.listFiles()).containsExactly(SECOND, IDS);
         assertThat(audit.describeUnknownRows()).isNull();
@@ -20,15 +23,19 @@ class ImportAuditTest {
 
     @Test
     void reportsOffsetsThatNoRunExplains() {
-        assertThat(auditTruncatedTopic(0, 30, createRun(FIRST, 0, 10), createRun(SECOND, 11, 30)).describeUnknownRows()).contains("from offset 10");
-        assertThat(auditTruncatedTopic(0, 11, createRun(FIRST, 0, 10)).describeUnknownRows()).contains("from offset 10");
+        assertThat(auditTruncatedTopic(0, 30, createRun(FIRST, 0, 10), createRun(SECOND, 11, 30))
+                        .describeUnknownRows())
+                .contains("from offset 10");
+        assertThat(auditTruncatedTopic(0, 11, createRun(FIRST, 0, 10)).describeUnknownRows())
+                .contains("from offset 10");
     }
 
     @Test
     void killedRunIsUnknownUntilAFileOfItsNameSucceeds() {
         ImportRun killed = new ImportRun("", List.of(FIRST), false, false, List.of(2L), List.of());
 
-        assertThat(auditTruncatedTopic(0, 10, killed, createRun(SECOND, 0, 10)).describeUnknownRows()).contains("with file first");
+        assertThat(auditTruncatedTopic(0, 10, killed, createRun(SECOND, 0, 10)).describeUnknownRows())
+                .contains("with file first");
         ImportAudit audit = auditTruncatedTopic(2, 20, killed, createRun(CORRECTED, 10, 20));
         assertThat(audit.describeUnknownRows()).isNull();
         assertThat(audit.listFiles()).containsOnly(CORRECTED);
@@ -38,13 +45,17 @@ class ImportAuditTest {
     void onlyTotalsMustBeRepeatedInOrder() {
         List<ImportRun.File> expected = List.of(FIRST, IDS, SECOND);
 
-        assertThat(ImportAudit.listMissingFiles(expected, List.of(FIRST, SECOND, IDS))).isEmpty();
-        assertThat(ImportAudit.listMissingFiles(expected, List.of(IDS, SECOND, FIRST))).containsExactly(SECOND);
-        assertThat(ImportAudit.listMissingFiles(expected, List.of(CORRECTED, SECOND))).isEqualTo(expected);
+        assertThat(ImportAudit.listMissingFiles(expected, List.of(FIRST, SECOND, IDS)))
+                .isEmpty();
+        assertThat(ImportAudit.listMissingFiles(expected, List.of(IDS, SECOND, FIRST)))
+                .containsExactly(SECOND);
+        assertThat(ImportAudit.listMissingFiles(expected, List.of(CORRECTED, SECOND)))
+                .isEqualTo(expected);
     }
 
     private static ImportAudit auditTruncatedTopic(long backupOffset, long endOffset, ImportRun... runs) {
-        return new ImportAudit(List.of(runs), List.of(backupOffset), List.of(endOffset), false, (partition, range) -> true);
+        return new ImportAudit(
+                List.of(runs), List.of(backupOffset), List.of(endOffset), false, (partition, range) -> true);
     }
 
     private static ImportRun createRun(ImportRun.File file, long startOffset, long endOffset) {

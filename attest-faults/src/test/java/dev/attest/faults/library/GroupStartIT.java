@@ -12,6 +12,7 @@ import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
@@ -120,7 +122,16 @@ class GroupStartIT {
             producer.beginTransaction();
             assertThatThrownBy(
                             () -> producer.sendOffsetsToTransaction(Map.of(input, new OffsetAndMetadata(40)), member))
-                    .isInstanceOf(CommitFailedException.class);
+                    .isInstanceOf(ProducerFencedException.class);
+            Map<String, Object> unfencedSettings = new HashMap<>(producerSettings);
+            unfencedSettings.put("transactional.id", "unfenced-" + protocol);
+            try (var unfenced = new KafkaProducer<>(unfencedSettings, new StringSerializer(), new StringSerializer())) {
+                unfenced.initTransactions();
+                unfenced.beginTransaction();
+                assertThatThrownBy(() ->
+                                unfenced.sendOffsetsToTransaction(Map.of(input, new OffsetAndMetadata(40)), member))
+                        .isInstanceOf(CommitFailedException.class);
+            }
             try (var restarted = createConsumer(cluster, groupId, protocol)) {
                 assertThatThrownBy(() -> joinGroup(restarted, job)).isInstanceOf(KafkaException.class);
             }

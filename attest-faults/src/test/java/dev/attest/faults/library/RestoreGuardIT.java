@@ -1,15 +1,9 @@
 package dev.attest.faults.library;
 
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
-import dev.attest.faults.KnownBug;
-import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.payments.ImportBatch;
@@ -19,9 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -105,10 +103,16 @@ class RestoreGuardIT {
     void lastResultIsFoundAlthoughItDiffersFromItsPayment() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "appended", "appended", 1);
                 var target = new MigratingApplication(cluster, directory, "matching", "appended", 1)) {
-            ClusterAdmin.getResult(cluster.getAdmin().incrementalAlterConfigs(Map.of(
-                    new ConfigResource(ConfigResource.Type.TOPIC, "appended-output"),
-                    List.of(new AlterConfigOp(new ConfigEntry("message.timestamp.type", "LogAppendTime"), AlterConfigOp.OpType.SET)))).all());
-            source.sendRecords(List.of(new ProducerRecord<>("appended-output", "m",
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, "appended-output"),
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("message.timestamp.type", "LogAppendTime"),
+                                    AlterConfigOp.OpType.SET))))
+                    .all());
+            source.sendRecords(List.of(new ProducerRecord<>(
+                    "appended-output",
+                    "m",
                     "{\"status\":\"rejected\",\"reason\":\"value is null\",\"partition\":0,\"offset\":900}")));
             ExportedState backup = restoreOnePayment(source, target);
             source.sendPayment(null, "m", "later", 1);
@@ -116,7 +120,9 @@ class RestoreGuardIT {
             assertThat(source.readResults(4)).hasSize(4);
             source.stopWorker();
             ClusterAdmin.getResult(cluster.getAdmin()
-                    .alterConsumerGroupOffsets("appended", Map.of(new TopicPartition("appended-input", 0), new OffsetAndMetadata(1))).all());
+                    .alterConsumerGroupOffsets(
+                            "appended", Map.of(new TopicPartition("appended-input", 0), new OffsetAndMetadata(1)))
+                    .all());
 
             target.cutOver(backup, "--start-from-group=appended").requireExitCode(0);
             source.sendPayment(null, "m", "next", 1);
@@ -125,7 +131,8 @@ class RestoreGuardIT {
         }
     }
 
-    @Test void importAfterTheBackupMustBeRepeated() throws IOException {
+    @Test
+    void importAfterTheBackupMustBeRepeated() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "corrected", "corrected", 1);
                 var target = new MigratingApplication(cluster, directory, "repeated", "corrected", 1)) {
             ExportedState backup = restoreOnePayment(source, target);
@@ -145,7 +152,6 @@ class RestoreGuardIT {
     }
 
     @Test
-    
     void everyImportAfterTheBackupMustBeRepeated() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "twice", "twice", 1);
                 var target = new MigratingApplication(cluster, directory, "once", "twice", 1)) {
@@ -158,9 +164,11 @@ class RestoreGuardIT {
             target.importTotals("repeated,EUR,1000,1").requireExitCode(0);
 
             // The evidence is in neither of these topics.
-            ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of("twice-changelog")).all());
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("twice-changelog")).all());
             ClusterAdmin.getResult(cluster.getAdmin()
-                    .deleteRecords(Map.of(new TopicPartition("twice-import", 0), RecordsToDelete.beforeOffset(-1))).all());
+                    .deleteRecords(Map.of(new TopicPartition("twice-import", 0), RecordsToDelete.beforeOffset(-1)))
+                    .all());
 
             assertThat(target.cutOver(backup, "--start-from-group=twice").requireExitCode(2))
                     .contains("Repeat its imports", "1 file(s) of twice");
@@ -174,7 +182,6 @@ class RestoreGuardIT {
     }
 
     @Test
-    
     void repeatedTakeoverRepeatsNoResultAfterTheGroupOffset() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "trailing", "trailing", 2);
                 var target = new MigratingApplication(cluster, directory, "interrupted", "trailing", 2)) {
@@ -219,11 +226,14 @@ class RestoreGuardIT {
             source.waitForPublishedOffset(2);
             source.stopWorker();
             ClusterAdmin.getResult(cluster.getAdmin()
-                    .alterConsumerGroupOffsets("skipping", Map.of(new TopicPartition("skipping-input", 0), new OffsetAndMetadata(1))).all());
+                    .alterConsumerGroupOffsets(
+                            "skipping", Map.of(new TopicPartition("skipping-input", 0), new OffsetAndMetadata(1)))
+                    .all());
 
- assertThat(target.cutOver(backup, "--start-from-group=skipping").requireExitCode(1))
+            assertThat(target.cutOver(backup, "--start-from-group=skipping").requireExitCode(1))
                     .contains("has another status than its committed result");
-            target.cutOver(backup, "--start-from-group=skipping", "--accept-different-results").requireExitCode(0);
+            target.cutOver(backup, "--start-from-group=skipping", "--accept-different-results")
+                    .requireExitCode(0);
             source.sendPayment(null, "m", "next", 1);
             assertThat(source.readResults(3).get(2)).contains("\"next\"");
         }

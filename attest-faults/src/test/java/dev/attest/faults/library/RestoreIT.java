@@ -180,13 +180,15 @@ class RestoreIT {
             source.importTotals("m,EUR,1000,1").requireExitCode(0);
             source.sendPayment(null, "m", "later", 1);
             target.importFiles(backup.listFiles("")).requireExitCode(0);
-            
+
             source.waitForPublishedOffset(2);
             source.stopWorker();
 
-            assertThat(target.cutOver(backup, "--start-from-group=decided", "--accept-missing-imports").requireExitCode(1)) .contains("has another total than its committed result");
+            assertThat(target.cutOver(backup, "--start-from-group=decided", "--accept-missing-imports")
+                            .requireExitCode(1))
+                    .contains("has another total than its committed result");
 
-target.cutOver(backup, "--accept-missing-imports").requireExitCode(0);
+            target.cutOver(backup, "--accept-missing-imports").requireExitCode(0);
             target.sendPayment(null, "m", "next", 1);
             assertThat(source.readResults(3).get(2)).contains("\"total_minor\":102,");
         }

@@ -3,7 +3,6 @@ package dev.attest.faults.library;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -54,7 +53,6 @@ class RestoreReplayIT {
     }
 
     @Test
-    
     void secondRestoreKeepsTheImportsOfTheFirst() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "origin", "origin", 1);
                 var first = new MigratingApplication(cluster, directory, "importing", "origin", 1);
@@ -64,7 +62,8 @@ class RestoreReplayIT {
             first.importTotals("m,EUR,1000,1").requireExitCode(0);
             first.stopWorker();
 
-            assertThat(second.cutOver(backup, "--start-from-group=importing").requireExitCode(2)).contains("Repeat its imports");
+            assertThat(second.cutOver(backup, "--start-from-group=importing").requireExitCode(2))
+                    .contains("Repeat its imports");
             assertThat(second.cutOver(backup).requireExitCode(2)).contains("Repeat its imports");
             second.importTotals("m,EUR,1000,1").requireExitCode(0);
             second.cutOver(backup, "--start-from-group=importing").requireExitCode(0);
@@ -89,12 +88,14 @@ class RestoreReplayIT {
                     .contains("Halted and fenced application unnamed");
             source.sendPayment(null, "m", "next", 1);
 
-            await().atMost(MigratingApplication.TIMEOUT).until(() -> first.readWorkerLog().contains("has been replaced"));
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> first.readWorkerLog().contains("has been replaced"));
             assertThat(source.readResults(3)).hasSize(3).last().asString().contains("\"next\"", "\"total_minor\":102,");
         }
     }
 
-    @Test void replayThatAcceptsAMisroutedPaymentIsRefused() throws IOException {
+    @Test
+    void replayThatAcceptsAMisroutedPaymentIsRefused() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "strict", "strict", 2);
                 var target = new MigratingApplication(cluster, directory, "lenient", "strict", 2)) {
             source.startWorker("--partitioner=murmur2");

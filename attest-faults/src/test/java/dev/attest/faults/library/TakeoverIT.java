@@ -109,13 +109,30 @@ class TakeoverIT {
 
             application.startWorker("--start-from-group=external");
             await().atMost(MigratingApplication.TIMEOUT)
-                    .until(() -> application.readWorkerLog().contains("cannot be fenced: the transactional IDs [anonymous]")
-                            || application.readResults(1).size() > 1);
+                    .until(() ->
+                            application.readWorkerLog().contains("cannot be fenced: the transactional IDs [anonymous]")
+                                    || application.readResults(1).size() > 1);
             assertThat(application.readResults(1)).hasSize(1);
             application.stopWorker();
             application.startWorker("--start-from-group=external", "--old-system-stopped");
 
             assertThat(application.readResults(2)).hasSize(2);
+        }
+    }
+
+    @Test
+    void groupOfAnApplicationNeedsACutover() {
+        try (var old = new MigratingApplication(cluster, directory, "memberless", "memberless", 1);
+                var next = new MigratingApplication(cluster, directory, "refused", "memberless", 1)) {
+            old.sendPayment(null, "m", "a", 1);
+            old.startWorker();
+            old.waitForPublishedOffset(1);
+
+            next.startWorker("--start-from-group=memberless");
+
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> !next.getWorker().isAlive());
+            assertThat(next.readWorkerLog()).contains("Add --await-cutover");
         }
     }
 
@@ -258,7 +275,11 @@ class TakeoverIT {
 
     private static void commitPlainOffset(String groupId, MigratingApplication application, long offset) {
         ClusterAdmin.getResult(cluster.getAdmin()
-                .alterConsumerGroupOffsets(groupId, Map.of(new TopicPartition(application.getJob().getInputTopic(), 0), new OffsetAndMetadata(offset)))
+                .alterConsumerGroupOffsets(
+                        groupId,
+                        Map.of(
+                                new TopicPartition(application.getJob().getInputTopic(), 0),
+                                new OffsetAndMetadata(offset)))
                 .all());
     }
 
