@@ -79,7 +79,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    @KnownBug("results of both topics")
     void rolledBackInputThatIsRecreatedAtLevel1IsReadFromItsStart() {
         var hold = new ControlWriter(cluster.connect(), TOPICS.getControl()).append(new ControlRecord.LevelHold());
         assertThat(scheduler.runUntil(hold::isDone, 10_000)).isTrue();
@@ -144,7 +143,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    @KnownBug("predicted halt after a compaction gap")
     void auditPredictsTheHaltAfterAnExpiredTombstone() {
         long retentionMs = 2 * MINUTE_MS;
         cluster.setTombstoneRetentionMs(retentionMs);

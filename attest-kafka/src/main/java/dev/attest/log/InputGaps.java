@@ -9,6 +9,10 @@ import org.apache.kafka.common.TopicPartition;
 public final class InputGaps {
     private static final String ATTRIBUTE_PREFIX = "gaps-before:";
 
+    /** Ends the reason of a halt at a gap of a table that the task cannot load again. */
+    public static final String CUSTOM_TABLE_ADVICE =
+            "Its processor is not that of materialize(), so produce the missed tombstones again, and run 'attest recover move-input --skip-results'";
+
     private InputGaps() {}
 
     /** Returns the start of the reason with which a gap in {@code input} halts its task. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,21 +123,35 @@ public final class Agreement {
 
     /** Returns whether {@code topic} became an input after {@code commit}, whose claim offset can be of a former control topic. */
     public boolean isInputAddedAfter(String topic, CommitHeader commit) {
+        return wasReplacedAfter(earlier -> !earlier.isInput(topic), commit);
+    }
+
+    /** Returns whether the declared store {@code name} was added, and so is empty, after {@code commit}. */
+    public boolean isStoreAddedAfter(String name, CommitHeader commit) {
+        return wasReplacedAfter(earlier -> !earlier.stores().containsKey(name), commit);
+    }
+
+    /** Returns whether a definition that matches {@code condition} was replaced after {@code commit}. */
+    private boolean wasReplacedAfter(Predicate<Definition> condition, CommitHeader commit) {
         int knownCount = ControlAttributes.parseDefinitions(commit).size();
         if (knownCount == 0) {
-            return isInputAddedAfter(topic, commit.claimOffset());
+            return wasReplacedAfterOffset(condition, commit.claimOffset());
         }
         List<Definition> definitions = listDistinctDefinitions();
         return definitions.stream()
                 .limit(definitions.size() - 1L)
                 .skip(knownCount - 1L)
-                .anyMatch(earlier -> !earlier.isInput(topic));
+                .anyMatch(condition);
     }
 
     /** Returns whether {@code topic} became an input after the control record at {@code controlOffset}. */
     public boolean isInputAddedAfter(String topic, long controlOffset) {
+        return wasReplacedAfterOffset(earlier -> !earlier.isInput(topic), controlOffset);
+    }
+
+    private boolean wasReplacedAfterOffset(Predicate<Definition> condition, long controlOffset) {
         for (int index = history.size() - 1; index > 0 && history.get(index).offset() > controlOffset; index--) {
-            if (!history.get(index - 1).value().isInput(topic)) {
+            if (condition.test(history.get(index - 1).value())) {
                 return true;
             }
         }

@@ -3,6 +3,7 @@ package dev.attest.control;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.CandidateUpdate;
 import dev.attest.control.ControlRecord.Claim;
+import dev.attest.control.ControlRecord.CommitSupplement;
 import dev.attest.control.ControlRecord.Endpoint;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlRecord.Identity;
@@ -66,6 +67,7 @@ public final class ControlCodec {
     private static final int SHARED_OUTPUT = 36;
     private static final int CANDIDATE_UPDATE = 33;
     private static final int PENDING_DEAD_LETTER = 44;
+    private static final int COMMIT_SUPPLEMENT = 50;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -116,6 +118,8 @@ public final class ControlCodec {
             key = "level/" + level.level().getNumber();
         } else if (record instanceof LevelHold) {
             key = "level-hold";
+        } else if (record instanceof CommitSupplement supplement) {
+            key = "supplement/" + supplement.partition();
         } else if (record instanceof ControlRecord.Baseline baseline) {
             key = "baseline/" + baseline.partition() + "/" + baseline.generation();
         } else if (record instanceof ControlRecord.SharedOutput output) {
@@ -152,6 +156,7 @@ public final class ControlCodec {
         return record instanceof ControlRecord.Baseline
                         || record instanceof ControlRecord.SharedOutput
                         || record instanceof CandidateUpdate
+                        || record instanceof CommitSupplement
                         || record instanceof LevelHold
                         || record instanceof Member
                         || record instanceof Proposal
@@ -203,6 +208,15 @@ public final class ControlCodec {
             writer.writeLong(LEVEL).writeLong(level.level().getNumber());
         } else if (record instanceof LevelHold) {
             writer.writeLong(LEVEL_HOLD);
+        } else if (record instanceof CommitSupplement supplement) {
+            writer.writeLong(COMMIT_SUPPLEMENT)
+                    .writeLong(supplement.partition())
+                    .writeList(
+                            supplement.topicIds().entrySet(),
+                            entry -> writer.writeString(entry.getKey()).writeUuid(entry.getValue()))
+                    .writeList(
+                            supplement.attributes().entrySet(),
+                            entry -> writer.writeString(entry.getKey()).writeString(entry.getValue()));
         } else if (record instanceof ControlRecord.Baseline baseline) {
             writer.writeLong(BASELINE)
                     .writeLong(baseline.partition())
@@ -315,6 +329,7 @@ public final class ControlCodec {
         int type = reader.readCount();
         if (type >= FIRST_OPTIONAL_TYPE
                 && type != BASELINE
+                && type != COMMIT_SUPPLEMENT
                 && type != SHARED_OUTPUT
                 && type != CANDIDATE_UPDATE
                 && type != PENDING_DEAD_LETTER) {
@@ -349,6 +364,11 @@ public final class ControlCodec {
                         readStores(reader));
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
             case LEVEL_HOLD -> new LevelHold();
+            case COMMIT_SUPPLEMENT ->
+                new CommitSupplement(
+                        reader.readCount(),
+                        readMap(reader, name -> reader.readUuid()),
+                        readMap(reader, name -> reader.readString()));
             case SHARED_OUTPUT -> new ControlRecord.SharedOutput(reader.readUuid());
             case BASELINE ->
                 new ControlRecord.Baseline(

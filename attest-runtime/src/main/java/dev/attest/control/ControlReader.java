@@ -241,6 +241,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public ControlRecord.@Nullable CommitSupplement findCommitSupplement(int partition) {
+        return visible.findCommitSupplement(partition);
+    }
+
+    @Override
     public Roster getRoster() {
         return visible.getRoster();
     }

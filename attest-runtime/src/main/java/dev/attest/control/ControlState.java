@@ -42,6 +42,7 @@ public final class ControlState implements ControlView {
     private final Set<UUID> sharedOutputIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, CandidateSet> candidateSets = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.PendingDeadLetter> pendingDeadLetters = new ConcurrentHashMap<>();
+    private final Map<Integer, ControlRecord.CommitSupplement> supplements = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -201,6 +202,8 @@ public final class ControlState implements ControlView {
             candidateSets.put(update.epoch(), getCandidateSet(update.epoch()).withUpdate(update, logged.offset()));
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
+        } else if (record instanceof ControlRecord.CommitSupplement supplement) {
+            supplements.compute(supplement.partition(), (partition, previous) -> isLive ? supplement : null);
         } else if (record instanceof ControlRecord.Member member) {
             roster.setMember(member.worker(), isLive ? member : null);
         } else if (record instanceof ControlRecord.Proposal proposal) {
@@ -264,6 +267,11 @@ public final class ControlState implements ControlView {
     @Override
     public boolean isOutputShared(UUID topicId) {
         return sharedOutputIds.contains(topicId);
+    }
+
+    @Override
+    public ControlRecord.@Nullable CommitSupplement findCommitSupplement(int partition) {
+        return supplements.get(partition);
     }
 
     @Override

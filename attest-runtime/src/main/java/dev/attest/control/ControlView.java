@@ -58,6 +58,10 @@ public interface ControlView {
         return null;
     }
 
+    default ControlRecord.@Nullable CommitSupplement findCommitSupplement(int partition) {
+        return null;
+    }
+
     /** A hint that the next records are needed at once; see {@link ControlNotifier}. */
     default void expediteReads() {}
 

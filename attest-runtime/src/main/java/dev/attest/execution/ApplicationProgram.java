@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
+import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.log.Topics;
@@ -119,6 +120,18 @@ public final class ApplicationProgram implements Program {
         boolean isOrdered = progress.attributes().containsKey(StreamClocks.ATTRIBUTE_NAME)
                 || (level.isAtLeast(FeatureLevel.LEVEL_3) && StageOrder.usesTime(application));
         return isOrdered && StageOrder.isSupported(application) ? List.of(StageBuffer.DEFINITION) : List.of();
+    }
+
+    @Override
+    public List<String> listTableStores(String topic) {
+        if (!topics.isTable(topic)) {
+            return List.of();
+        }
+        KeyValueSpec<?, ?> table =
+                application.inputs().get(topics.inputs().indexOf(topic)).findMaterializedStore();
+        return table == null
+                ? stores.stream().map(StoreDefinition::name).toList()
+                : List.of(StoreLayout.getName(table));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.attest.execution;
 
+import dev.attest.api.Application;
 import dev.attest.api.Handover;
+import dev.attest.api.InputMode;
 import dev.attest.log.CoalescingCursor;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
@@ -39,7 +41,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private long blockedOffset = -1;
     private long blockedSinceMs;
 
-    InputQueue(String topic, boolean isTable, boolean isHeldIfNew, boolean isMerged, ExecutionContext context) {
+    InputQueue(String topic, Application.InputBinding<?, ?> binding, boolean isMerged, ExecutionContext context) {
         this.isMerged = isMerged;
         batchStart =
                 context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
@@ -47,14 +49,13 @@ final class InputQueue implements Handover, AutoCloseable {
         markedOffset = batchStart.offset();
         this.context = context;
         partition = new TopicPartition(topic, context.partition());
-        freshness = isTable
-                ? new TableFreshness(
-                        partition,
-                        context,
-                        batchStart.offset() == LogReader.EARLIEST || TableReload.isPending(context.progress(), topic))
+        freshness = binding.isTable()
+                ? new TableFreshness(partition, context, binding.findMaterializedStore() != null)
                 : null;
         handover = HandoverState.fromProgress(context.progress(), topic);
-        if (isHeldIfNew && batchStart.offset() == LogReader.EARLIEST && handover.equals(HandoverState.NONE)) {
+        if (binding.mode() == InputMode.HELD
+                && batchStart.offset() == LogReader.EARLIEST
+                && handover.equals(HandoverState.NONE)) {
             handover = HandoverState.HELD;
             hasHandoverChanged = true;
         }

@@ -72,7 +72,8 @@ final class MergeGroup {
     boolean isNeededToDrain() {
         for (InputRunner<?, ?> input : inputs) {
             if (input.getMode() == InputMode.PRIORITY
-                    || (input.isManaged() && input.getQueue().fill())) {
+                    || ((input.isManaged() || input.getChecks().isRepartitionStage())
+                            && input.getQueue().fill())) {
                 return true;
             }
         }

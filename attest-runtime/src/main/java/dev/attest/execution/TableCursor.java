@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.log.Cursor;
-import dev.attest.log.InputGaps;
+import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
@@ -21,6 +21,7 @@ final class TableCursor implements Cursor {
     private InputPosition position;
     private boolean isMerged;
     private boolean isGapless;
+    private boolean mayHaveRows;
     private long suspicionTimeMs;
     private @Nullable Batch heldBatch;
     private @Nullable Request<Long> brokerTime;
@@ -30,12 +31,16 @@ final class TableCursor implements Cursor {
         this.context = context;
         this.freshness = freshness;
         position = start;
+        mayHaveRows = start.offset() != LogReader.EARLIEST;
         delegate = context.reader().openCursor(partition, start, context.wakeup());
     }
 
     @Override
     public @Nullable Batch poll() {
         freshness.renew(position.offset());
+        if (freshness.isAwaitingFirstTime()) {
+            return null;
+        }
         if (isGapless && !freshness.mayHaveMissedTombstone(suspicionTimeMs)) {
             switchCursor();
         }
@@ -45,10 +50,11 @@ final class TableCursor implements Cursor {
         }
         boolean hasGap =
                 batch.next().offset() - position.offset() > batch.records().size();
-        if (hasGap && !isGapless && freshness.needsCheck() && !admitGap(batch)) {
+        if (hasGap && mayHaveRows && !isGapless && freshness.needsCheck() && !admitGap(batch)) {
             return null;
         }
         position = batch.next();
+        mayHaveRows |= !batch.records().isEmpty();
         return batch;
     }
 
@@ -84,12 +90,7 @@ final class TableCursor implements Cursor {
         try {
             return delegate.poll();
         } catch (PositionLostException e) {
-            if (!String.valueOf(e.getMessage()).contains(InputGaps.describeGap(partition))) {
-                throw e;
-            }
-            throw new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + position.offset()
-                    + ". The task is more than delete.retention.ms behind, so its table can have deleted rows."
-                    + " Run 'attest recover move-input' to load the table again");
+            throw TableFreshness.explainGap(e, partition, position.offset(), freshness.isMaterialized());
         }
     }
 

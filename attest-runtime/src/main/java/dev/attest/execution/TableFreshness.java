@@ -1,8 +1,11 @@
 package dev.attest.execution;
 
+import dev.attest.log.InputGaps;
 import dev.attest.log.LogDescription;
+import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
+import dev.attest.store.InputProgress;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps a time of the brokers' clock before which a task has read every record of a table. Kafka retains each later
  * tombstone for {@code delete.retention.ms} from then. The worker's clock only selects when that time is renewed.
  */
-final class TableFreshness {
+public final class TableFreshness {
+    public static final String ATTRIBUTE_PREFIX = "table:";
+
+    private static final String RETENTION_SUFFIX = "#retention";
     private static final long UNKNOWN = -1;
     private static final long MIN_RENEWAL_INTERVAL_MS = 1_000;
     private static final int RENEWALS_PER_RETENTION = 24;
@@ -21,6 +27,7 @@ final class TableFreshness {
     private final String attributeName;
     private final String valuePrefix;
     private final TopicSettings settings;
+    private final boolean isMaterialized;
 
     /** The shortest retention under which Kafka can have removed an unread tombstone. */
     private long retentionMs;
@@ -28,27 +35,72 @@ final class TableFreshness {
     private long configuredRetentionMs;
     private @Nullable Request<Long> retentionChangeTime;
     private long currentAsOfMs = UNKNOWN;
-    private boolean isFirstLoad;
+    private boolean areGapsAccepted;
     private boolean hasChanged;
     private long lastRenewalMs = Long.MIN_VALUE;
     private @Nullable Request<Long> brokerTime;
     private @Nullable Request<Long> endOffset;
 
-    /** {@code startsAfresh} says that the committed time does not apply, because the table is loaded or its gaps are accepted. */
-    TableFreshness(TopicPartition partition, ExecutionContext context, boolean startsAfresh) {
+    /** {@code isMaterialized} says that a {@link TableReload} can repair the table. */
+    TableFreshness(TopicPartition partition, ExecutionContext context, boolean isMaterialized) {
+        this.isMaterialized = isMaterialized;
         this.partition = partition;
         this.context = context;
         LogDescription.Topic topic = Destination.describeTopic(context, partition.topic());
-        attributeName = "table:" + partition.topic();
-        valuePrefix = "1;" + topic.id() + ";";
+        attributeName = ATTRIBUTE_PREFIX + partition.topic();
+        valuePrefix = formatValuePrefix(topic);
         settings = new TopicSettings(partition.topic(), context);
         retentionMs = topic.tombstoneRetentionMs();
         configuredRetentionMs = retentionMs;
-        String value = context.progress().attributes().getOrDefault(attributeName, "");
-        isFirstLoad = startsAfresh || !value.startsWith(valuePrefix);
-        if (!isFirstLoad) {
-            currentAsOfMs = Long.parseLong(value.substring(valuePrefix.length()));
+        areGapsAccepted = TableReload.isPending(context.progress(), partition.topic());
+        if (!areGapsAccepted && context.progress().positions().containsKey(partition.topic())) {
+            retentionMs = getRetentionMs(context.progress(), partition.topic(), topic);
+            currentAsOfMs = getCurrentAsOfMs(context.progress(), partition.topic(), topic);
         }
+    }
+
+    private static String formatValuePrefix(LogDescription.Topic topic) {
+        return "1;" + topic.id() + ";";
+    }
+
+    private static long getRetentionMs(InputProgress progress, String name, LogDescription.Topic topic) {
+        String committed = progress.attributes().get(ATTRIBUTE_PREFIX + name + RETENTION_SUFFIX);
+        return Math.min(topic.tombstoneRetentionMs(), committed == null ? Long.MAX_VALUE : Long.parseLong(committed));
+    }
+
+    boolean isMaterialized() {
+        return isMaterialized;
+    }
+
+    /** Without a committed time, as after an older release, stream time is the estimate of when the task last ran. */
+    private static long getCurrentAsOfMs(InputProgress progress, String name, LogDescription.Topic topic) {
+        String value = progress.attributes().getOrDefault(ATTRIBUTE_PREFIX + name, "");
+        String prefix = formatValuePrefix(topic);
+        return value.startsWith(prefix) ? Long.parseLong(value.substring(prefix.length())) : progress.streamTimeMs();
+    }
+
+    /** Returns whether {@code progress} shows that the input {@code name} is a table, in which a gap halts the task at {@code nowMs}. */
+    public static boolean refusesGaps(InputProgress progress, String name, LogDescription.Topic topic, long nowMs) {
+        return progress.attributes().containsKey(ATTRIBUTE_PREFIX + name)
+                && !TableReload.isPending(progress, name)
+                && nowMs - getCurrentAsOfMs(progress, name, topic) >= getRetentionMs(progress, name, topic);
+    }
+
+    /** Returns {@code cause}, or the reason of the halt if it reports a gap of the table at or after {@code offset}. */
+    public static PositionLostException explainGap(
+            PositionLostException cause, TopicPartition partition, long offset, boolean isMaterialized) {
+        return String.valueOf(cause.getMessage()).contains(InputGaps.describeGap(partition))
+                ? new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + offset
+                        + ". The task is more than delete.retention.ms behind, so its table can have deleted rows. "
+                        + (isMaterialized
+                                ? "Run 'attest recover move-input' to load the table again"
+                                : InputGaps.CUSTOM_TABLE_ADVICE))
+                : cause;
+    }
+
+    /** Returns whether a first load must wait, because the commit of a position needs the time at which the load began. */
+    boolean isAwaitingFirstTime() {
+        return currentAsOfMs == UNKNOWN && retentionMs != Long.MAX_VALUE;
     }
 
     /** Advances the renewal. The task has processed every record below {@code position}. */
@@ -67,11 +119,11 @@ final class TableFreshness {
         if (endOffset == null) {
             endOffset = context.queries().requestEndOffset(partition, null);
             // Compaction removes a row before the retention of its tombstone begins.
-            currentAsOfMs = isFirstLoad ? brokerTime.getResult() : currentAsOfMs;
+            currentAsOfMs = areGapsAccepted || currentAsOfMs == UNKNOWN ? brokerTime.getResult() : currentAsOfMs;
         }
         if (endOffset.poll() && position >= endOffset.getResult()) {
             currentAsOfMs = brokerTime.getResult();
-            isFirstLoad = false;
+            areGapsAccepted = false;
             hasChanged = true;
             brokerTime = null;
             endOffset = null;
@@ -82,6 +134,7 @@ final class TableFreshness {
 
     /** A longer retention counts only if no unread tombstone can have expired before it was set. */
     private void updateRetention() {
+        long previousMs = retentionMs;
         long latestMs = settings.getLatest().tombstoneRetentionMs();
         if (latestMs != configuredRetentionMs) {
             configuredRetentionMs = latestMs;
@@ -92,6 +145,7 @@ final class TableFreshness {
             retentionMs = mayHaveMissedTombstone(retentionChangeTime.getResult()) ? retentionMs : latestMs;
             retentionChangeTime = null;
         }
+        hasChanged |= retentionMs != previousMs;
     }
 
     private void requestRetentionChangeTime() {
@@ -100,11 +154,11 @@ final class TableFreshness {
     }
 
     void beginLoad() {
-        isFirstLoad = true;
+        areGapsAccepted = true;
     }
 
     boolean needsCheck() {
-        return !isFirstLoad && retentionMs != Long.MAX_VALUE;
+        return !areGapsAccepted && retentionMs != Long.MAX_VALUE;
     }
 
     boolean mayHaveMissedTombstone(long brokerTimeMs) {
@@ -119,8 +173,10 @@ final class TableFreshness {
         hasChanged = false;
         if (currentAsOfMs == UNKNOWN || retentionMs == Long.MAX_VALUE) {
             attributes.remove(attributeName);
+            attributes.remove(attributeName + RETENTION_SUFFIX);
         } else {
             attributes.put(attributeName, valuePrefix + currentAsOfMs);
+            attributes.put(attributeName + RETENTION_SUFFIX, Long.toString(retentionMs));
         }
     }
 }

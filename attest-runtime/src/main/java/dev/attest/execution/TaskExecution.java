@@ -83,8 +83,7 @@ final class TaskExecution implements Execution {
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             String topic = binding.topic().resolveName(topics.applicationId());
             boolean isMerged = isOrdered || (binding.mode() == InputMode.MERGED && mergedCount > 1);
-            InputQueue queue =
-                    new InputQueue(topic, binding.isTable(), binding.mode() == InputMode.HELD, isMerged, context);
+            InputQueue queue = new InputQueue(topic, binding, isMerged, context);
             scope.addHandover(topic, queue);
             var checks =
                     new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());

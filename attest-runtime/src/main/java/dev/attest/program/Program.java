@@ -27,6 +27,9 @@ public interface Program {
     /** Returns this program with {@code stores}: its own, with any windows, and its internal ones. */
     Program withStores(List<StoreDefinition> stores);
 
+    /** Returns the names of the stores that can hold rows of the input {@code topic}: none unless it is a table. */
+    List<String> listTableStores(String topic);
+
     /** Returns this program without its dead-letter topic, unless that is among {@code names}. */
     Program retainDeadLetterTopic(Set<String> names);
 

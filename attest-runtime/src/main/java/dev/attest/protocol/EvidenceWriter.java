@@ -3,6 +3,7 @@ package dev.attest.protocol;
 import dev.attest.changelog.LostCommitCheck;
 import dev.attest.changelog.OutputHeader;
 import dev.attest.commit.Participant;
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlView;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
@@ -97,6 +98,9 @@ public final class EvidenceWriter {
                         new PublishedOffset(
                                 position.offset(),
                                 metadata + StageOffsets.formatMetadataSuffix(commit.progress(), topic))));
+        // A topic that a rollback has removed can be deleted, and Kafka would then refuse the request.
+        Agreement agreement = control.getAgreement();
+        offsets.keySet().removeIf(input -> agreement != null && agreement.hasRemovedTopic(input.topic()));
         return offsets;
     }
 }

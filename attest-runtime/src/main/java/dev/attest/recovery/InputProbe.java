@@ -1,11 +1,14 @@
 package dev.attest.recovery;
 
+import dev.attest.execution.TableFreshness;
 import dev.attest.log.Cursor;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputPosition;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,27 @@ final class InputProbe {
             LogReader reader, TopicPartition input, InputPosition position, BlockingScheduling scheduling) {
         try (Cursor cursor = reader.openCursor(input, position, scheduling::wake)) {
             scheduling.waitUntil("a fetch from " + input, () -> cursor.poll() != null || cursor.getEndOffset() >= 0);
+        }
+    }
+
+    /** Throws {@link PositionLostException} if compaction has removed a record of the table {@code input} after {@code position}. */
+    static void checkTableGaps(
+            LogReader reader, TopicPartition input, InputPosition position, BlockingScheduling scheduling) {
+        AtomicLong offset = new AtomicLong(position.offset());
+        try (Cursor cursor = reader.openGaplessCursor(input, position, 0, scheduling::wake)) {
+            BooleanSupplier advance = () -> {
+                Cursor.Batch batch = cursor.poll();
+                if (batch != null) {
+                    offset.set(batch.next().offset());
+                }
+                return batch != null;
+            };
+            scheduling.waitUntil("a fetch from " + input, () -> advance.getAsBoolean() || cursor.getEndOffset() >= 0);
+            for (long endOffset = cursor.getEndOffset(); offset.get() < endOffset; ) {
+                scheduling.waitUntil("a fetch from " + input, advance);
+            }
+        } catch (PositionLostException e) {
+            throw TableFreshness.explainGap(e, input, offset.get(), /* isMaterialized= */ true);
         }
     }
 

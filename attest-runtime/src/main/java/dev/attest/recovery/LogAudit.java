@@ -3,6 +3,7 @@ package dev.attest.recovery;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlView;
+import dev.attest.execution.TableFreshness;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
@@ -10,6 +11,7 @@ import dev.attest.protocol.InputTopicIds;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
+import dev.attest.task.CommitSupplements;
 import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +49,24 @@ public final class LogAudit implements AutoCloseable {
     private void checkInputs(int partition, CommitHeader last) {
         Agreement agreement = control.getAgreement();
         InputProgress progress = InputTopicIds.checkIds(
-                last.progress(), description, topic -> agreement != null && agreement.isInputAddedAfter(topic, last));
+                CommitSupplements.completeProgress(last.progress(), last, partition, control),
+                description,
+                topic -> agreement != null && agreement.isInputAddedAfter(topic, last));
         progress.positions().forEach((topic, position) -> {
             // An input that a rollback has removed keeps its position, but no identity record names it.
-            if (position.offset() >= 0 && description.topics().containsKey(topic)) {
-                InputProbe.checkPosition(
-                        inputReader, new TopicPartition(topic, partition), position, source.getScheduling());
+            LogDescription.Topic described = description.topics().get(topic);
+            if (position.offset() >= 0 && described != null) {
+                TopicPartition input = new TopicPartition(topic, partition);
+                InputProbe.checkPosition(inputReader, input, position, source.getScheduling());
+                // A table that was added again can be read from its start.
+                if ((agreement == null || !agreement.isInputAddedAfter(topic, last))
+                        && TableFreshness.refusesGaps(
+                                progress,
+                                topic,
+                                described,
+                                source.getScheduling().getEpochMs())) {
+                    InputProbe.checkTableGaps(inputReader, input, position, source.getScheduling());
+                }
             }
         });
     }

@@ -62,7 +62,7 @@ public final class MoveInput {
                     unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
                 }
             });
-            acceptGaps(log, partition, plan, requested);
+            acceptGaps(log, partition, plan, requested, policy);
             plan.commitPlan();
         }
         if (!unknown.isEmpty()) {
@@ -72,7 +72,8 @@ public final class MoveInput {
     }
 
     /** If a gap has halted the task, permits those up to the input's end, so that the records between them get results. */
-    private static void acceptGaps(DamagedLog log, int partition, PositionPlan plan, Map<String, Long> requested) {
+    private static void acceptGaps(
+            DamagedLog log, int partition, PositionPlan plan, Map<String, Long> requested, ResultPolicy policy) {
         ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
         for (String topic : plan.getProgress().positions().keySet()) {
             TopicPartition input = new TopicPartition(topic, partition);
@@ -85,6 +86,10 @@ public final class MoveInput {
                     throw new IllegalStateException(
                             "accepting the gaps in " + input
                                     + " needs feature level 2 (see 'attest upgrade show'). At level 1, give an offset after the last gap with --partition, --topic, --offset and --skip-results");
+                }
+                if (halt.reason().contains(InputGaps.CUSTOM_TABLE_ADVICE) && !policy.maySkip()) {
+                    throw new IllegalStateException(
+                            "the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
                 }
                 plan.acceptGaps(topic, InputProbe.getOffsets(log, input).end());
             }

@@ -52,6 +52,10 @@ public final class BlockingScheduling implements Scheduling {
         return future.join();
     }
 
+    public long getEpochMs() {
+        return clock.getEpochMs();
+    }
+
     @Override
     public long getNowMs() {
         return clock.getMonotonicMs();

@@ -61,6 +61,7 @@ final class ActiveTask implements Participant {
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
+    private final CommitSupplements supplements;
     private final TaskHost host;
     private final Agreement agreement;
     private final WorkerContext context;
@@ -82,6 +83,7 @@ final class ActiveTask implements Participant {
     private boolean isWaitingForThread;
     private long enlistedBytes;
     private long sealedBytes;
+    private InputProgress sealedProgress;
 
     ActiveTask(
             VerifiedState state,
@@ -103,8 +105,11 @@ final class ActiveTask implements Participant {
         InputProgress progress = last == null
                 ? InputProgress.INITIAL
                 : InputTopicIds.checkIds(
-                        AgreedStores.rewindAddedTables(
-                                last.header(), context.program().getTopics(), agreement),
+                        CommitSupplements.completeProgress(
+                                AgreedStores.rewindAddedTables(last.header(), context.program(), agreement),
+                                last.header(),
+                                changelog.partition(),
+                                context.ownership().control()),
                         state.getDescription(),
                         topic -> agreement.isInputAddedAfter(topic, last.header()));
         controlAttributes = new ControlAttributes(agreement);
@@ -121,7 +126,8 @@ final class ActiveTask implements Participant {
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
-        hasUnsealedRewind = last != null && !progress.equals(last.header().progress());
+        hasUnsealedRewind = last != null
+                && !progress.positions().equals(last.header().progress().positions());
         Program program = context.program()
                 .retainDeadLetterTopic(agreement.getDefinition().topics().keySet());
         inputIds = InputTopicIds.getIds(program.getTopics().inputs(), progress, state.getDescription());
@@ -141,6 +147,11 @@ final class ActiveTask implements Participant {
                                         host,
                                         /* isDryRun= */ false,
                                         new CandidateSetClient(changelog.partition(), agreement, context, host))));
+        supplements = new CommitSupplements(changelog.partition(), agreement, context.ownership(), host);
+        sealedProgress = progress;
+        if (last != null && !hasUnsealedRewind) {
+            supplements.recordCommit(last.header(), progress.withTopicIds(inputIds));
+        }
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
     }
@@ -169,6 +180,7 @@ final class ActiveTask implements Participant {
     /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
+        supplements.pollAppend();
         if (growth.isSnapshotDue()) {
             repair.requestSnapshot();
         }
@@ -359,6 +371,7 @@ final class ActiveTask implements Participant {
                 Execution.Staged staged = execution.drain();
                 hasUnsealedRewind = false;
                 outputs = staged.outputs();
+                sealedProgress = staged.progress();
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
@@ -414,6 +427,7 @@ final class ActiveTask implements Participant {
                 state.applyCommit(record);
                 repair.onApplied(record.record());
                 growth.recordCommit(sealedBytes);
+                supplements.recordCommit(record.record().getHeader(), sealedProgress.withTopicIds(inputIds));
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());

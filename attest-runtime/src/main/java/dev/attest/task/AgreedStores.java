@@ -1,7 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
-import dev.attest.log.Topics;
+import dev.attest.program.Program;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.InputPosition;
@@ -53,13 +53,17 @@ final class AgreedStores {
     }
 
     /**
-     * Returns the progress of {@code last} without the position of each table that was added since. Such a position is
+     * Returns the progress of {@code last} without the position of each table that was added since, with its store. Such a position is
      * from before a rollback, and the table's store is empty again.
      */
-    static InputProgress rewindAddedTables(CommitHeader last, Topics topics, Agreement agreement) {
+    static InputProgress rewindAddedTables(CommitHeader last, Program program, Agreement agreement) {
         SortedMap<String, InputPosition> positions =
                 new TreeMap<>(last.progress().positions());
-        positions.keySet().removeIf(topic -> topics.isTable(topic) && agreement.isInputAddedAfter(topic, last));
+        positions
+                .keySet()
+                .removeIf(topic -> agreement.isInputAddedAfter(topic, last)
+                        && program.listTableStores(topic).stream()
+                                .anyMatch(store -> agreement.isStoreAddedAfter(store, last)));
         return last.progress().withPositions(positions);
     }
 

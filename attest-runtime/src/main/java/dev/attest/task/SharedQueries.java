@@ -167,7 +167,8 @@ public final class SharedQueries {
     private InputOffsets getInputOffsets(List<String> inputs) {
         return inputOffsets.computeIfAbsent(
                 inputs,
-                unused -> new InputOffsets(log, inputs, monitor.getChangelog().getPartitionCount()));
+                unused -> new InputOffsets(
+                        log, inputs, monitor.getChangelog().getPartitionCount(), monitor::getFeatureLevel));
     }
 
     private CompletableFuture<Boolean> checkSize(TopicSize size) {

@@ -6,6 +6,7 @@ import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.InputProgress;
 import dev.attest.task.WorkerContext;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class StageDrain {
 
     private final WorkerContext context;
     private final Scheduling scheduling;
+    private final List<String> drainedTopics;
     private @Nullable UnreadInputSearch search;
     private long deadlineMs = Long.MAX_VALUE;
     private long nextSearchMs;
@@ -27,6 +29,11 @@ final class StageDrain {
     StageDrain(WorkerContext context, Scheduling scheduling) {
         this.context = context;
         this.scheduling = scheduling;
+        Topics topics = context.program().getTopics();
+        drainedTopics = topics.inputs().stream()
+                .filter(topic ->
+                        topics.managed().contains(topic) || topics.outputs().contains(topic))
+                .toList();
     }
 
     /** Returns whether the worker may leave. */
@@ -42,7 +49,7 @@ final class StageDrain {
     }
 
     private boolean isNeeded() {
-        return !context.program().getTopics().managed().isEmpty()
+        return !drainedTopics.isEmpty()
                 && context.monitor().isStarted()
                 && context.monitor().getFault() == null
                 && mayStopSources()
@@ -61,8 +68,7 @@ final class StageDrain {
                         .listInternalStores(control.getFeatureLevel(), InputProgress.INITIAL)
                         .isEmpty()
                 || control.getRoster().listDefinitions().stream()
-                        .anyMatch(definition -> !context.program().getTopics().managed().stream()
-                                .allMatch(definition::isInput));
+                        .anyMatch(definition -> !drainedTopics.stream().allMatch(definition::isInput));
     }
 
     private boolean pollDrained() {
@@ -73,7 +79,7 @@ final class StageDrain {
         }
         if (search == null && scheduling.hasReached(nextSearchMs)) {
             Topics topics = context.program().getTopics();
-            search = new UnreadInputSearch(context.log(), topics.getChangelog(), topics.managed(), scheduling);
+            search = new UnreadInputSearch(context.log(), topics.getChangelog(), drainedTopics, scheduling);
         }
         Set<String> unread = search == null ? null : search.poll(topics -> !topics.isEmpty());
         if (unread != null) {

@@ -4,10 +4,14 @@ import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static dev.attest.testkit.Fixtures.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
+import dev.attest.api.Topic;
+import dev.attest.control.ControlRecord;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
@@ -26,21 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No join finds a row whose tombstone has expired unread. */
 class ExpiredTombstoneTest {
     private static final long RETENTION_MS = 120_000;
-    private static final Application JOIN = Application.builder()
-            .addStore(TABLE)
-            .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
-            .addInput(Fixtures.createTopic("rows"), Processors.materialize(TABLE))
-            .addInput(Fixtures.createTopic("more-rows"), Processors.materialize(TABLE))
-            .addInput(
-                    INPUT,
-                    task -> record -> task.getOutput(OUTPUT)
-                            .emit(
-                                    "",
-                                    task.getKeyValueStore(TABLE)
-                                            .scan(null, null)
-                                            .toList()
-                                            .toString()))
-            .build();
+    private static final Topic<String, String> ROWS = Fixtures.createTopic("rows");
+    private static final Application JOIN =
+            buildJoin(Application.builder().addInput(ROWS, Processors.materialize(TABLE)));
 
     private final Deployment deployment = new Deployment(1, "input", "rows", "more-rows", "output");
 
@@ -60,20 +52,48 @@ class ExpiredTombstoneTest {
         deployment.killWorker(0);
         deleteAndCompact(2 * RETENTION_MS);
         deployment.deploy(JOIN, 0);
-        assertThat(joinRecord()).isEmpty();
-        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("delete.retention.ms");
+        assertHalt();
 
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT);
-            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
-        }
+        acceptGaps(ResultPolicy.EXACT);
         deployment.settle();
         deployment.deploy(JOIN, 0);
         assertThat(joinRecord()).containsExactly("[kept=1, key-0=3, new=2, old=0]", "[kept=1, key-0=3, new=2, old=0]");
     }
 
-    @Test
-    void shortStopOfALongIdleTableCausesNoHalt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void longStopAtLevel1Halts(boolean hasSupplement) {
+        holdLevel();
+        deployment.sendToAll(
+                "more-rows", "ahead", hasSupplement ? deployment.scheduler.getEpochMs() + 10 * RETENTION_MS : 0);
+        deployment.deploy(JOIN, 0);
+        deployment.killWorker(0);
+        if (!hasSupplement) {
+            var unused = deployment
+                    .cluster
+                    .connect()
+                    .append(
+                            Deployment.INTERNAL_TOPICS.getControl(),
+                            "supplement/0".getBytes(StandardCharsets.UTF_8),
+                            null);
+        }
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.deploy(JOIN, 0);
+
+        assertHalt();
+
+        var unused = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
+        deployment.settle();
+        acceptGaps(ResultPolicy.EXACT);
+        assertThat(joinRecord()).hasSize(2).containsOnly("[kept=1, key-0=ahead, new=2]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shortStopOfALongIdleTableCausesNoHalt(boolean isAtLevel1) {
+        if (isAtLevel1) {
+            holdLevel();
+        }
         deployment.deploy(JOIN, 0);
         deployment.scheduler.runFor(2 * RETENTION_MS);
         deployment.killWorker(0);
@@ -113,11 +133,100 @@ class ExpiredTombstoneTest {
     }
 
     @Test
+    void retentionThatIsRaisedAfterTheExpiryPreventsNoHalt() {
+        deployment.deploy(JOIN, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.cluster.setTombstoneRetentionMs(100 * RETENTION_MS);
+        deployment.deploy(JOIN, 0);
+
+        assertHalt();
+    }
+
+    @Test
+    void firstLoadThatOutlastsTheRetentionHalts() {
+        SimulatedTransaction transaction = deployment.cluster.beginTransaction();
+        transaction.append(createRow("kept", "1"));
+        deployment.deploy(JOIN, 0);
+        var connection = deployment.getWorker(0).getLog().getConnection();
+        connection.setRoutesDown(route -> new TopicPartition("rows", 0).equals(route.target()));
+        deployment.settle();
+        transaction.commit();
+        deleteAndCompact(2 * RETENTION_MS);
+        connection.setRoutesDown(route -> false);
+        deployment.scheduler.runFor(60_000);
+
+        assertHalt();
+    }
+
+    @Test
+    void tableThatIsAddedAgainToARetainedStoreHalts() {
+        deployment.deploy(buildJoin(Application.builder()), 0);
+        deployment.deploy(JOIN, 0);
+        deployment.deploy(buildJoin(Application.builder()), 0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.deploy(JOIN, 0);
+
+        assertHalt();
+    }
+
+    @Test
+    void customTableContinuesOnlyAfterTheOperatorAcceptsTheMissedTombstones() {
+        Application custom = buildJoin(Application.builder()
+                .addInput(
+                        ROWS,
+                        Processors.declareTable(task ->
+                                record -> task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))));
+        deployment.deploy(custom, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.deploy(custom, 0);
+
+        assertThatThrownBy(() -> acceptGaps(ResultPolicy.EXACT)).hasMessageContaining("--skip-results");
+        writeRow("deleted", null);
+        acceptGaps(new ResultPolicy(false, true, false));
+        assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+    }
+
+    @Test
     void firstLoadCausesNoHalt() {
         deleteAndCompact(2 * RETENTION_MS);
         deployment.cluster.setTombstoneRetentionMs(0);
         deployment.deploy(JOIN, 0);
         assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+    }
+
+    private static Application buildJoin(ApplicationBuilder builder) {
+        return builder.addStore(TABLE)
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .addInput(Fixtures.createTopic("more-rows"), Processors.materialize(TABLE))
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit(
+                                        "",
+                                        task.getKeyValueStore(TABLE)
+                                                .scan(null, null)
+                                                .toList()
+                                                .toString()))
+                .build();
+    }
+
+    private void assertHalt() {
+        assertThat(joinRecord()).isEmpty();
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("delete.retention.ms");
+    }
+
+    private void holdLevel() {
+        var unused = deployment.operator.append(new ControlRecord.LevelHold());
+        deployment.settle();
+    }
+
+    private void acceptGaps(ResultPolicy policy) {
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
+            MoveInput.movePositions(log, List.of(0), Map.of(), false, policy);
+            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
+        }
     }
 
     private void deleteAndCompact(long delayMs) {

@@ -10,10 +10,13 @@ import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.control.UpgradeStatus;
+import dev.attest.log.PublishedOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,38 @@ class StageRollbackTest {
         deployment.deploy(staged, 1);
         stopUnderLoad();
         assertEveryResult();
+    }
+
+    @Test
+    void lastWorkerEmptiesATopicThatIsNotManaged() {
+        Topic<String, String> stage = Fixtures.createTopic(STAGE_TOPIC);
+        staged = Application.builder()
+                .addOutput(OUTPUT)
+                .addInput(INPUT, Processors.forward(stage))
+                .addRepartition(stage, Processors.forward(OUTPUT))
+                .build();
+        beginRollback();
+
+        stopUnderLoad();
+
+        assertEveryResult();
+    }
+
+    /** Kafka refuses the offset of a deleted topic, and the retries would delay all others. */
+    @Test
+    void offsetOfARemovedTopicIsNotPublished() {
+        beginRollback();
+        stopUnderLoad();
+        var log = deployment.cluster.connect();
+        var expectedOffsets = Map.of(new TopicPartition(STAGE_TOPIC, 0), new PublishedOffset(0, ""));
+        log.publishOffsets(expectedOffsets);
+
+        sendRecords();
+        deployment.settle();
+
+        var offsets = log.fetchPublishedOffsets(List.copyOf(expectedOffsets.keySet()));
+        deployment.settle();
+        assertThat(offsets).isCompletedWithValue(expectedOffsets);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.attest.testkit;
 import static dev.attest.testkit.Deployment.TASK_COUNT;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
@@ -18,7 +20,9 @@ import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.control.ControlRecord;
+import dev.attest.log.PublishedOffset;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -198,6 +202,28 @@ class StageTimeTest {
 
         assertThatThrownBy(driver::processInput).isInstanceOf(TaskHaltedException.class);
         assertThat(Fixtures.readLines(driver)).isEmpty();
+    }
+
+    @Test
+    void resetOfTheConsumerGroupClosesNoWindow() {
+        deployment.deploy(createBuilder().build(), 0);
+        deployment.killWorker(0);
+        sendRounds();
+        deployment.sendToAll("input", "end", deployment.scheduler.getEpochMs() + 10_000);
+        int lagging = (Partitioner.MURMUR2.selectPartition("all".getBytes(UTF_8), TASK_COUNT) + 1) % TASK_COUNT;
+        var changelog =
+                deployment.cluster.getPartition(new TopicPartition(Deployment.INTERNAL_TOPICS.getChangelog(), lagging));
+        changelog.beginOutage();
+
+        deployment
+                .cluster
+                .connect()
+                .publishOffsets(Map.of(new TopicPartition("input", lagging), new PublishedOffset(ROUND_COUNT + 1, "")));
+        deployment.deploy(createBuilder().build(), 0);
+        changelog.endOutage();
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(sumCounts()).isEqualTo(ROUND_COUNT * TASK_COUNT);
     }
 
     @Test
