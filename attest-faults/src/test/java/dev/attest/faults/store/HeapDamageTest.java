@@ -39,7 +39,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 class HeapDamageTest {
     private static final String TOTALS = ModelState.DEFINITIONS.get(0).name();
     private static final int KEY_COUNT = 200;
-    private static final int FLIP_COUNT = 2_000;
+    private static final int FLIP_COUNT = 5_000;
 
     private final ModelLog log = new ModelLog();
 

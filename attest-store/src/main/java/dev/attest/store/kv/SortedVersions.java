@@ -30,7 +30,13 @@ final class SortedVersions {
         return Parity.requireLong(pairs[2 * index] ^ pairs[2 * index + 1]) ^ (pairs[2 * index] & Long.MAX_VALUE);
     }
 
-    private long getDigit(int index) {
+    private long getVerifiedAddress(int index) {
+ long address = getAddress(index);
+ log.verifyVersion(address);
+ return address;
+}
+
+private long getDigit(int index) {
         return Parity.requireEven(pairs[2 * index] ^ pairs[2 * index + 1]) ^ pairs[2 * index + 1];
     }
 
@@ -47,7 +53,8 @@ final class SortedVersions {
     /** Returns the number of keys below the one from {@code start} to {@code end} in {@code array}. */
     int countKeysBelow(byte[] array, int start, int end) {
         if (prefixLength > 0) {
-            int firstStart = VersionLog.getKeyStart(getAddress(0));
+            log.verifyVersion(getAddress(0));
+int firstStart = VersionLog.getKeyStart(getAddress(0));
             int comparison = Entries.compareKeys(
                     log.getSegment(getAddress(0)),
                     firstStart,
@@ -66,7 +73,7 @@ final class SortedVersions {
             int middle = (low + high) >>> 1;
             long middleDigit = getDigit(middle);
             if (middleDigit == digit
-                    ? log.compareKey(getAddress(middle), array, start, end) < 0
+                    ? log.compareKey(getVerifiedAddress(middle), array, start, end) < 0
                     : middleDigit < digit) {
                 low = middle + 1;
             } else {
@@ -79,7 +86,7 @@ final class SortedVersions {
     boolean hasKeyAt(int index, byte[] array, int start, int end) {
         return index < size
                 && getDigit(index) == readDigit(array, start + prefixLength, end)
-                && log.hasKey(getAddress(index), array, start, end - start);
+                && log.hasKey(getVerifiedAddress(index), array, start, end - start);
     }
 
     void insertVersion(int index, long address) {
@@ -134,7 +141,7 @@ final class SortedVersions {
     }
 
     private void updateDigit(int index) {
-        long address = getAddress(index);
+        long address = getVerifiedAddress(index);
         setPair(
                 index,
                 readDigit(
