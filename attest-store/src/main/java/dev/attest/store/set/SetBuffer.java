@@ -18,6 +18,9 @@ final class SetBuffer implements WindowedSetBuffer {
 
     private static final int LOAD_CHUNK_SIZE = 128;
 
+/** Gives buckets of about an hour, so that an import of several years does not create millions of them. */
+private static final long MAX_UNFILLED_SPAN_SECONDS = 4 * 86_400;
+
     private final SetTable table;
     private final long windowSeconds;
     private final PairBatch unannounced;
@@ -121,15 +124,18 @@ final class SetBuffer implements WindowedSetBuffer {
         probedCount = 0;
     }
 
-    /** Returns the state after {@code commit}, which seals the open layer with the entries of {@code added}. */
-    SetState advanceState(TableCommit commit, DigestSummary added, boolean hasDigests) {
+    /**
+     * Returns the state after {@code commit}, which seals the open layer with the entries of {@code added}. {@code
+     * minTimestamp} is the lowest of those and the committed entries.
+     */
+    SetState advanceState(TableCommit commit, DigestSummary added, long minTimestamp, boolean hasDigests) {
         // The first writer of a set can have an earlier time than the task, and the floor never decreases.
         long timeSeconds = expiryTimeMs.orElse(commit.streamTimeMs()) / 1000;
         long expiryFloor = state.inserted().count() + added.count() == 0
                 ? state.expiryFloor()
                 : state.getMinLiveTimestamp(timeSeconds, windowSeconds);
         // Buckets never narrow, so a longer window widens them only as far as the set has filled it.
-        long spanSeconds = expiryFloor == 0 ? windowSeconds : Math.max(0, timeSeconds - expiryFloor);
+        long spanSeconds = Math.min(expiryFloor == 0 ? windowSeconds : Math.max(0, timeSeconds - expiryFloor), Math.max(MAX_UNFILLED_SPAN_SECONDS, timeSeconds - minTimestamp));
         BucketLayout buckets = commit.version() == FormatVersion.V1
                 ? null
                 : state.getOrCreateBuckets().advanceTo(expiryFloor, spanSeconds);
