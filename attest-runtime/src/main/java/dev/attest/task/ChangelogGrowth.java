@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import java.util.Optional;
 import dev.attest.changelog.Truncator;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -15,7 +16,8 @@ import java.util.TreeMap;
 /**
  * Keeps a running task's changelog proportional to its state, through attributes that outlast the owner: the schedules
  * of its truncations, and the bytes that an idle windowed set retains. The entries of a set with its own time do not expire
- * while nothing writes it, so only a snapshot moves the rebuild start past them.
+ * while nothing writes it, and neither does an entry with the brokers' time during a replay of old input. Only a snapshot
+ * moves the rebuild start past them.
  */
 final class ChangelogGrowth {
     private static final String RETAINED_ATTRIBUTE = "retained-bytes";
@@ -28,9 +30,9 @@ final class ChangelogGrowth {
     private final TaskStore store;
     private final WorkerContext context;
     private final List<Truncator> truncators;
-    private final List<String> setTimeAttributes;
+    private final List<StoreDefinition> sets;
 
-    /** Names the rebuild start and the earliest own time of a set. Empty if no set has its own time. */
+    /** Names the rebuild start and the earliest own time of a set, or 0 in a replay. Empty if neither applies. */
     private String prefix = "";
 
     /** The bytes that were committed since {@link #prefix} changed. */
@@ -41,9 +43,9 @@ final class ChangelogGrowth {
         this.context = context;
         truncators = Truncator.createAll(
                 context.program().getTopics(), partition, context.settings().truncationDelayMs());
-        setTimeAttributes = context.program().getStores().stream()
+        sets = context.program().getStores().stream()
                 .filter(definition -> definition.kind() == StoreDefinition.Kind.WINDOWED_SET)
-                .map(definition -> "time:" + definition.name())
+                
                 .toList();
         recordCommit(0);
     }
@@ -67,16 +69,21 @@ final class ChangelogGrowth {
     }
 
     private String formatPrefix(CommitHeader commit) {
-        return setTimeAttributes.stream()
-                .map(name -> commit.progress().attributes().get(name))
+        return sets.stream().map(set -> commit.progress().attributes().get("time:" + set.name()))
                 .filter(Objects::nonNull)
                 .map(Long::valueOf)
-                .min(Long::compare)
+                .min(Long::compare).or(() -> Optional.of(0L).filter(unused -> isReplaying(commit)))
                 .map(timeMs -> "1;" + commit.rebuildStart().sequence() + ";" + timeMs + ";")
                 .orElse("");
     }
 
-    /** Below level 3, a worker's rebuild can fail if it ends inside a snapshot. */
+    /** Returns whether stream time trails the brokers' clock by more than the window of a set. */
+private boolean isReplaying(CommitHeader commit) {
+ long lagMs = context.queries().getBrokerClock().estimateTimeMs().orElse(0) - commit.progress().streamTimeMs();
+ return sets.stream().anyMatch(set -> lagMs / 1_000 > set.windowSeconds());
+}
+
+/** Below level 3, a worker's rebuild can fail if it ends inside a snapshot. */
     boolean isSnapshotDue() {
         return retainedBytes > MIN_RETAINED_BYTES
                 && retainedBytes > RETAINED_BYTES_PER_STATE_BYTE * store.getDiskBytes()
