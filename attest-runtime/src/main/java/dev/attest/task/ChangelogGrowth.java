@@ -1,6 +1,5 @@
 package dev.attest.task;
 
-import java.util.Optional;
 import dev.attest.changelog.Truncator;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -10,6 +9,7 @@ import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -45,7 +45,6 @@ final class ChangelogGrowth {
                 context.program().getTopics(), partition, context.settings().truncationDelayMs());
         sets = context.program().getStores().stream()
                 .filter(definition -> definition.kind() == StoreDefinition.Kind.WINDOWED_SET)
-                
                 .toList();
         recordCommit(0);
     }
@@ -69,21 +68,24 @@ final class ChangelogGrowth {
     }
 
     private String formatPrefix(CommitHeader commit) {
-        return sets.stream().map(set -> commit.progress().attributes().get("time:" + set.name()))
+        return sets.stream()
+                .map(set -> commit.progress().attributes().get("time:" + set.name()))
                 .filter(Objects::nonNull)
                 .map(Long::valueOf)
-                .min(Long::compare).or(() -> Optional.of(0L).filter(unused -> isReplaying(commit)))
+                .min(Long::compare)
+                .or(() -> Optional.of(0L).filter(unused -> isReplaying(commit)))
                 .map(timeMs -> "1;" + commit.rebuildStart().sequence() + ";" + timeMs + ";")
                 .orElse("");
     }
 
     /** Returns whether stream time trails the brokers' clock by more than the window of a set. */
-private boolean isReplaying(CommitHeader commit) {
- long lagMs = context.queries().getBrokerClock().estimateTimeMs().orElse(0) - commit.progress().streamTimeMs();
- return sets.stream().anyMatch(set -> lagMs / 1_000 > set.windowSeconds());
-}
+    private boolean isReplaying(CommitHeader commit) {
+        long lagMs = context.queries().getBrokerClock().estimateTimeMs().orElse(0)
+                - commit.progress().streamTimeMs();
+        return sets.stream().anyMatch(set -> lagMs / 1_000 > set.windowSeconds());
+    }
 
-/** Below level 3, a worker's rebuild can fail if it ends inside a snapshot. */
+    /** Below level 3, a worker's rebuild can fail if it ends inside a snapshot. */
     boolean isSnapshotDue() {
         return retainedBytes > MIN_RETAINED_BYTES
                 && retainedBytes > RETAINED_BYTES_PER_STATE_BYTE * store.getDiskBytes()

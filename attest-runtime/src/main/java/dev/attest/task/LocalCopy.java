@@ -27,6 +27,7 @@ final class LocalCopy implements Replica {
     private final int partition;
     private final WorkerContext context;
     private final List<Truncator> truncators;
+    private final Level1Truncation level1Truncation;
     private @Nullable TaskStore store;
     private @Nullable String damage;
     private @Nullable String rebuildReason;
@@ -48,6 +49,7 @@ final class LocalCopy implements Replica {
         this.context = context;
         truncators = Truncator.createAll(
                 context.program().getTopics(), partition, context.settings().truncationDelayMs());
+        level1Truncation = new Level1Truncation(partition, context);
     }
 
     /**
@@ -189,6 +191,7 @@ final class LocalCopy implements Replica {
         for (Truncator truncator : truncators) {
             truncator.truncate(last.header(), context.log(), context.monitor(), context.tearScan());
         }
+        level1Truncation.truncateLog(last.header(), open().getDurableCommit());
     }
 
     /** Runs the store's maintenance when it is due, and at once while memory waits for it. */

@@ -1,6 +1,5 @@
 package dev.attest.testkit;
 
-import org.junit.jupiter.api.Test;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static dev.attest.testkit.Fixtures.TABLE;
@@ -20,6 +19,7 @@ import java.util.SplittableRandom;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,9 +79,7 @@ class IdleSetTest {
                 deployment.settle();
             }
         }
-        assertThat(sumChangelogBytes())
-                .as("bytes in the changelog")
-                .isLessThan(16 << 20);
+        assertThat(sumChangelogBytes()).as("bytes in the changelog").isLessThan(16 << 20);
 
         replaceWorker();
         sendRecord("input", "second");
@@ -90,35 +88,44 @@ class IdleSetTest {
     }
 
     /** The entry gets the brokers' time, which the stream time of a replay does not reach. */
-@Test
-void entryWithAnInvalidTimestampDoesNotRetainTheChangelogOfAReplay() {
- Application application = Application.builder().addStore(SET).addStore(LATEST).addOutput(OUTPUT)
-  .addInput(DOCUMENTS, task -> record -> {
-    task.getKeyValueStore(LATEST).put("document", record.requireValue());
-    task.getOutput(OUTPUT).emit(record.getKey(), Boolean.toString(task.getWindowedSet(SET).add("key", "member")));
-  }).build();
- deployment.deploy(application, 0);
- deployment.cluster.append(new ProducerRecord<>("documents", 0, Long.MAX_VALUE, null, new byte[0]));
+    @Test
+    void entryWithAnInvalidTimestampDoesNotRetainTheChangelogOfAReplay() {
+        Application application = Application.builder()
+                .addStore(SET)
+                .addStore(LATEST)
+                .addOutput(OUTPUT)
+                .addInput(DOCUMENTS, task -> record -> {
+                    task.getKeyValueStore(LATEST).put("document", record.requireValue());
+                    task.getOutput(OUTPUT)
+                            .emit(
+                                    record.getKey(),
+                                    Boolean.toString(task.getWindowedSet(SET).add("key", "member")));
+                })
+                .build();
+        deployment.deploy(application, 0);
+        deployment.cluster.append(new ProducerRecord<>("documents", 0, Long.MAX_VALUE, null, new byte[0]));
 
- for (int index = 0; index < 48; index++) {
-  sendDocument();
-  deployment.scheduler.runFor(2_000);
- }
- deployment.settle();
- assertThat(sumChangelogBytes()).as("bytes in the changelog").isLessThan(16 << 20);
+        for (int index = 0; index < 48; index++) {
+            sendDocument();
+            deployment.scheduler.runFor(2_000);
+        }
+        deployment.settle();
+        assertThat(sumChangelogBytes()).as("bytes in the changelog").isLessThan(16 << 20);
 
- deployment.killWorker(0);
- deployment.deploy(application, 1);
- sendDocument();
- deployment.settle();
- assertThat(deployment.readValues("output", 0)).hasSize(50).containsOnlyOnce("true");
-}
+        deployment.killWorker(0);
+        deployment.deploy(application, 1);
+        sendDocument();
+        deployment.settle();
+        assertThat(deployment.readValues("output", 0)).hasSize(50).containsOnlyOnce("true");
+    }
 
-private long sumChangelogBytes() {
- return changelog.readCommitted(changelog.getOffsets().start()).stream().mapToLong(record -> record.value() == null ? 0 : record.value().length).sum();
-}
+    private long sumChangelogBytes() {
+        return changelog.readCommitted(changelog.getOffsets().start()).stream()
+                .mapToLong(record -> record.value() == null ? 0 : record.value().length)
+                .sum();
+    }
 
-/** Counts all but the last commit of each snapshot. */
+    /** Counts all but the last commit of each snapshot. */
     private int countSnapshotCommits() {
         for (var record : changelog.readCommitted(nextOffset)) {
             nextOffset = record.offset() + 1;

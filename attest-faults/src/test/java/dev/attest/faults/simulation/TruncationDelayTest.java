@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
@@ -40,11 +39,12 @@ class TruncationDelayTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("log start at level 1")
     void delayContinuesAcrossRestartsAtLevel1() {
         maxLevel = FeatureLevel.LEVEL_1;
         startWorkers(1, 0, 1, RESTART_INTERVAL_MS);
-        restartRepeatedly(2 * RESTARTS_PER_DELAY);
+        restartRepeatedly(RESTARTS_PER_DELAY - 1);
+        assertThat(getLogStart()).isZero();
+        restartRepeatedly(RESTARTS_PER_DELAY + 1);
 
         assertThat(getLogStart()).as("log start at level 1").isPositive();
     }

@@ -24,7 +24,6 @@ class BucketWidthTest {
     }
 
     @Test
-    
     void longFirstWindowDoesNotHoldTheRebuildStartBack() {
         assertThat(computeRebuildSequence(0, 0))
                 .as("rebuild start after a long first window")
@@ -32,19 +31,25 @@ class BucketWidthTest {
     }
 
     @Test
-@KnownBug("rebuild start after a filled long window")
-void filledLongWindowDoesNotHoldTheRebuildStartBack() {
- assertThat(computeRebuildSequence(0, 3650 * 24 * HOUR_SECONDS)).as("rebuild start after a filled long window").isGreaterThan(37);
-}
+    @KnownBug("rebuild start after a filled long window")
+    void filledLongWindowDoesNotHoldTheRebuildStartBack() {
+        assertThat(computeRebuildSequence(0, 3650 * 24 * HOUR_SECONDS))
+                .as("rebuild start after a filled long window")
+                .isGreaterThan(37);
+    }
 
-private static long computeRebuildSequence(int longWindowHour, long firstEntryAgeSeconds) {
+    private static long computeRebuildSequence(int longWindowHour, long firstEntryAgeSeconds) {
         try (StoreProcess process = new StoreProcess(new SimulatedDisk(1), 1)) {
             for (int hour = 0; hour < 40; hour++) {
                 long windowSeconds = hour == longWindowHour ? 3650 * 24 * HOUR_SECONDS : HOUR_SECONDS;
                 long timeSeconds = START_SECONDS + hour * HOUR_SECONDS;
                 WriteBuffer buffer = process.store.openWriteBuffer(
                         List.of(new StoreDefinition("set", StoreDefinition.Kind.WINDOWED_SET, windowSeconds)));
-                buffer.getWindowedSet("set").add(new byte[1], new byte[] {(byte) hour}, timeSeconds - (hour == 0 ? firstEntryAgeSeconds : 0));
+                buffer.getWindowedSet("set")
+                        .add(
+                                new byte[1],
+                                new byte[] {(byte) hour},
+                                timeSeconds - (hour == 0 ? firstEntryAgeSeconds : 0));
                 InputProgress progress = new InputProgress(new TreeMap<>(), timeSeconds * 1000);
                 process.store.apply(new CommittedRecord(buffer.seal(new UUID(0, 0), 0, progress), hour));
             }

@@ -31,12 +31,12 @@ final class SortedVersions {
     }
 
     private long getVerifiedAddress(int index) {
- long address = getAddress(index);
- log.verifyVersion(address);
- return address;
-}
+        long address = getAddress(index);
+        log.verifyVersion(address);
+        return address;
+    }
 
-private long getDigit(int index) {
+    private long getDigit(int index) {
         return Parity.requireEven(pairs[2 * index] ^ pairs[2 * index + 1]) ^ pairs[2 * index + 1];
     }
 
@@ -54,7 +54,7 @@ private long getDigit(int index) {
     int countKeysBelow(byte[] array, int start, int end) {
         if (prefixLength > 0) {
             log.verifyVersion(getAddress(0));
-int firstStart = VersionLog.getKeyStart(getAddress(0));
+            int firstStart = VersionLog.getKeyStart(getAddress(0));
             int comparison = Entries.compareKeys(
                     log.getSegment(getAddress(0)),
                     firstStart,

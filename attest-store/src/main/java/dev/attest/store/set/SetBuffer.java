@@ -18,8 +18,8 @@ final class SetBuffer implements WindowedSetBuffer {
 
     private static final int LOAD_CHUNK_SIZE = 128;
 
-/** Gives buckets of about an hour, so that an import of several years does not create millions of them. */
-private static final long MAX_UNFILLED_SPAN_SECONDS = 4 * 86_400;
+    /** Gives buckets of about an hour, so that an import of several years does not create millions of them. */
+    private static final long MAX_UNFILLED_SPAN_SECONDS = 4 * 86_400;
 
     private final SetTable table;
     private final long windowSeconds;
@@ -135,7 +135,9 @@ private static final long MAX_UNFILLED_SPAN_SECONDS = 4 * 86_400;
                 ? state.expiryFloor()
                 : state.getMinLiveTimestamp(timeSeconds, windowSeconds);
         // Buckets never narrow, so a longer window widens them only as far as the set has filled it.
-        long spanSeconds = Math.min(expiryFloor == 0 ? windowSeconds : Math.max(0, timeSeconds - expiryFloor), Math.max(MAX_UNFILLED_SPAN_SECONDS, timeSeconds - minTimestamp));
+        long spanSeconds = Math.min(
+                expiryFloor == 0 ? windowSeconds : Math.max(0, timeSeconds - expiryFloor),
+                Math.max(MAX_UNFILLED_SPAN_SECONDS, timeSeconds - minTimestamp));
         BucketLayout buckets = commit.version() == FormatVersion.V1
                 ? null
                 : state.getOrCreateBuckets().advanceTo(expiryFloor, spanSeconds);

@@ -292,7 +292,11 @@ final class SetTable implements WindowedSetTable {
         EntryLog entries = memtable.sealLayer();
         boolean isEmpty = state.inserted().count() == 0;
         SetState next = getBuffer()
-                .advanceState(commit, entries.getDigestSummary(), Math.min(entries.getMinTimestamp(), findMinTimestamp()), state.hasDigests() || isMigrated || isEmpty);
+                .advanceState(
+                        commit,
+                        entries.getDigestSummary(),
+                        Math.min(entries.getMinTimestamp(), findMinTimestamp()),
+                        state.hasDigests() || isMigrated || isEmpty);
         BucketLayout buckets = next.getOrCreateBuckets();
         BucketDigests added = new BucketDigests(buckets);
         SectionCodec.writeSection(next, entries, added, commit.keys(), section);
@@ -316,17 +320,17 @@ final class SetTable implements WindowedSetTable {
     }
 
     private long findMinTimestamp() {
- long timestamp = SetState.MAX_TIMESTAMP;
- for (EntryLog log : listLogs()) {
-  timestamp = Math.min(timestamp, log.getMinTimestamp());
- }
- for (Run run : runs.getRuns()) {
-  timestamp = Math.min(timestamp, run.getLayout().minTimestamp());
- }
- return timestamp;
-}
+        long timestamp = SetState.MAX_TIMESTAMP;
+        for (EntryLog log : listLogs()) {
+            timestamp = Math.min(timestamp, log.getMinTimestamp());
+        }
+        for (Run run : runs.getRuns()) {
+            timestamp = Math.min(timestamp, run.getLayout().minTimestamp());
+        }
+        return timestamp;
+    }
 
-private List<EntryLog> listLogs() {
+    private List<EntryLog> listLogs() {
         return frozenMemtable == null
                 ? List.of(memtable.getLog())
                 : List.of(frozenMemtable.getLog(), memtable.getLog());
