@@ -9,6 +9,14 @@ public interface SliceDeserializer<T> extends Deserializer<T> {
     /** Deserializes the bytes from index {@code start} up to {@code end}. It must neither change nor keep {@code array}. */
     T deserializeSlice(byte[] array, int start, int end);
 
+    /**
+     * Returns whether no call changes the result of an earlier one. If not, a record that {@link Processor#prefetch}
+     * has seen is deserialized again.
+     */
+    default boolean createsIndependentObjects() {
+        return false;
+    }
+
     @Override
     default @Nullable T deserialize(String topic, byte @Nullable [] data) {
         return data == null ? null : deserializeSlice(data, 0, data.length);

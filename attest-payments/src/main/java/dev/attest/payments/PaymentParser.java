@@ -21,7 +21,17 @@ final class PaymentParser {
             (topic, value) -> {
                 throw new UnsupportedOperationException("the payments job does not write topic " + topic);
             },
-            (SliceDeserializer<ParsedValue>) PaymentParser::parseValue);
+            new SliceDeserializer<>() {
+                @Override
+                public ParsedValue deserializeSlice(byte[] array, int start, int end) {
+                    return parseValue(array, start, end);
+                }
+
+                @Override
+                public boolean createsIndependentObjects() {
+                    return true;
+                }
+            });
 
     private static final int MAX_VALUE_BYTES = 1 << 20;
     private static final int MAX_NESTING_DEPTH = 64;

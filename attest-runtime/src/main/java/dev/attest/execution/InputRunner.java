@@ -37,13 +37,16 @@ final class InputRunner<K, V> {
     private static final int MAX_GROUP_RECORDS = 512;
     private static final int MAX_GROUP_BYTES = 128 * 1024;
 
+    /** Stands for a record that is deserialized just before it is processed. */
+    private static final Object DEFERRED = new Object();
+
     private final Application.InputBinding<K, V> binding;
     private final String topic;
     private final InputQueue queue;
     private final InputChecks checks;
     private final TaskScope scope;
     private final @Nullable DeadLetters deadLetters;
-    /** For each of the queue's first records, its {@link InputRecord}, {@link Removal} or {@link Throwable}. */
+    /** For each of the queue's first records, its {@link InputRecord}, {@link Removal}, {@link Throwable} or {@link #DEFERRED}. */
     private ArrayDeque<Object> prepared = new ArrayDeque<>();
 
     private @Nullable Processor<K, V> processor;
@@ -134,9 +137,13 @@ final class InputRunner<K, V> {
     private boolean attemptFirst(boolean isRetry) {
         Processor<K, V> current = getProcessor();
         if (prepared.isEmpty()) {
-            prefetchGroup(current, deserializeGroup());
+            prefetchGroup(current, deserializeGroup(current));
         }
         Object outcome = prepared.removeFirst();
+        if (outcome == DEFERRED) {
+            outcome = tryDeserialize(queue.getFirstIndex());
+            scope.getAccess().endCall();
+        }
         Throwable failure = null;
         if (outcome instanceof InputRecord<?, ?> record) {
             failure = callProcessor(current, record);
@@ -178,23 +185,11 @@ final class InputRunner<K, V> {
     }
 
     /** A loop of its own, because a load of bytes that were just copied waits until they have reached the cache. */
-    @SuppressWarnings("unchecked") // deserializeGroup() adds no other InputRecord.
     private void prefetchGroup(Processor<K, V> current, List<Object> outcomes) {
         // A store into an old array costs a memory fence in G1.
         prepared = new ArrayDeque<>(outcomes.size());
         for (Object outcome : outcomes) {
-            if (outcome instanceof InputRecord<?, ?> record) {
-                scope.getAccess().endCall();
-                try {
-                    callOffset = record.getOffset();
-                    current.prefetch((InputRecord<K, V>) record);
-                    callOffset = -1;
-                    scope.getTransaction().rethrowStoreInterruption();
-                } catch (Throwable cause) {
-                    outcome = abortCall(record.getOffset(), cause);
-                }
-            }
-            prepared.addLast(outcome);
+            prepared.addLast(tryPrefetch(current, outcome));
             if (scope.getAccess().isOverdue()) {
                 maxGroupRecords = 1;
                 return;
@@ -202,9 +197,26 @@ final class InputRunner<K, V> {
         }
     }
 
-    private List<Object> deserializeGroup() {
-        Deserializer<K> keys = binding.topic().keySerde().deserializer();
-        Deserializer<V> values = binding.topic().valueSerde().deserializer();
+    /** Returns {@code outcome}, or the failure of {@link Processor#prefetch}. */
+    @SuppressWarnings("unchecked") // tryDeserialize() returns no other InputRecord.
+    private Object tryPrefetch(Processor<K, V> current, Object outcome) {
+        if (outcome instanceof InputRecord<?, ?> record) {
+            scope.getAccess().endCall();
+            try {
+                callOffset = record.getOffset();
+                current.prefetch((InputRecord<K, V>) record);
+                callOffset = -1;
+                scope.getTransaction().rethrowStoreInterruption();
+            } catch (Throwable cause) {
+                return abortCall(record.getOffset(), cause);
+            }
+        }
+        return outcome;
+    }
+
+    private List<Object> deserializeGroup(Processor<K, V> current) {
+        boolean canKeepRecords = Lookahead.createsIndependentObjects(binding.topic());
+        boolean hasPrefetch = Lookahead.overridesPrefetch(current);
         FetchedRecords records = queue.getRecords();
         int endIndex = Math.min(records.size(), queue.getFirstIndex() + maxGroupRecords);
         maxGroupRecords = Math.min(MAX_GROUP_RECORDS, 2 * maxGroupRecords);
@@ -233,15 +245,12 @@ final class InputRunner<K, V> {
                 outcomes.add(new InvalidRecordException(records.getDefect()));
                 continue;
             }
-            scope.getAccess().endCall();
-            try {
-                callOffset = records.getOffset(index);
-                InputRecord<K, V> record = deserializeRecord(records, index, keys, values);
-                callOffset = -1;
-                scope.getTransaction().rethrowStoreInterruption();
-                outcomes.add(record);
-            } catch (Throwable cause) {
-                outcomes.add(abortCall(records.getOffset(index), cause));
+            if (canKeepRecords) {
+                outcomes.add(tryDeserialize(index));
+            } else if (hasPrefetch && tryPrefetch(current, tryDeserialize(index)) instanceof Throwable failure) {
+                outcomes.add(failure);
+            } else {
+                outcomes.add(DEFERRED);
             }
             if (scope.getAccess().isOverdue()) {
                 break;
@@ -250,8 +259,24 @@ final class InputRunner<K, V> {
         return outcomes;
     }
 
-    private InputRecord<K, V> deserializeRecord(
-            FetchedRecords records, int index, Deserializer<K> keys, Deserializer<V> values) {
+    /** Returns the {@link InputRecord} at {@code index}, or the failure of a deserializer. */
+    private Object tryDeserialize(int index) {
+        FetchedRecords records = queue.getRecords();
+        scope.getAccess().endCall();
+        try {
+            callOffset = records.getOffset(index);
+            InputRecord<K, V> record = deserializeRecord(records, index);
+            callOffset = -1;
+            scope.getTransaction().rethrowStoreInterruption();
+            return record;
+        } catch (Throwable cause) {
+            return abortCall(records.getOffset(index), cause);
+        }
+    }
+
+    private InputRecord<K, V> deserializeRecord(FetchedRecords records, int index) {
+        Deserializer<K> keys = binding.topic().keySerde().deserializer();
+        Deserializer<V> values = binding.topic().valueSerde().deserializer();
         Headers headers = records.readHeaders(index);
         if (checks.isRepartitionStage()) {
             headers.remove(StageOrigin.HEADER_KEY);
@@ -278,7 +303,7 @@ final class InputRunner<K, V> {
                 : values.deserialize(topic, headers, records.copyValue(index));
     }
 
-    @SuppressWarnings("unchecked") // deserializeGroup() adds no other InputRecord.
+    @SuppressWarnings("unchecked") // tryDeserialize() returns no other InputRecord.
     private @Nullable Throwable callProcessor(Processor<K, V> current, InputRecord<?, ?> record) {
         scope.getOutputs().setDefaults(record.getTimestampMs(), record.getHeaders());
         scope.getTransaction().begin();

@@ -1,5 +1,14 @@
 package dev.attest.testkit;
 
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.attest.api.InputRecord;
+import dev.attest.api.Processor;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static dev.attest.testkit.Fixtures.TABLE;
@@ -14,7 +23,7 @@ import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 
-/** A serializer may return the same array from every call. */
+/** A serializer may return the same array from every call, and a deserializer the same object. */
 class ReusedArrayTest {
     private final byte[] buffer = new byte[1];
     private final Serde<String> reusing = Serdes.serdeFrom(
@@ -48,5 +57,39 @@ class ReusedArrayTest {
                 .build());
         driver.send(input, "a", "1", 0);
         assertThat(Fixtures.readLines(driver)).containsExactly("a=1@0");
+    }
+
+    /** The reused object is nested in a new one, so no comparison of identities can find it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void processorSeesItsOwnRecordIfTheDeserializerReusesAnObject(boolean hasPrefetch) {
+        StringBuilder reused = new StringBuilder();
+        Serde<List<StringBuilder>> values = Serdes.serdeFrom((topic, value) -> new byte[0], (topic, bytes) ->
+            List.of(reused.replace(0, reused.length(), new String(bytes, UTF_8))));
+        List<String> prefetched = new ArrayList<>();
+        List<String> processed = new ArrayList<>();
+        Processor<String, List<StringBuilder>> plain = record -> processed.add(record.requireValue().get(0).toString());
+        Processor<String, List<StringBuilder>> prefetching = new Processor<>() {
+            @Override
+            public void prefetch(InputRecord<String, List<StringBuilder>> record) {
+                prefetched.add(record.requireValue().get(0).toString());
+            }
+
+            @Override
+            public void process(InputRecord<String, List<StringBuilder>> record) throws Exception {
+                plain.process(record);
+            }
+        };
+        Deployment deployment = new Deployment(1, INPUT.name());
+        List<String> expected = IntStream.range(0, 100).mapToObj(Integer::toString).toList();
+        expected.forEach(value -> deployment.cluster.append(new ProducerRecord<>(INPUT.name(), 0, 0L, null, value.getBytes(UTF_8))));
+
+        deployment.restartWorker(0, Application.builder()
+                .addInput(Topic.of(INPUT.name(), Serdes.String(), values), task -> hasPrefetch ? prefetching : plain)
+                .build());
+        deployment.settle();
+
+        assertThat(processed).isEqualTo(expected);
+        assertThat(prefetched).isEqualTo(hasPrefetch ? expected : List.of());
     }
 }
