@@ -1,27 +1,27 @@
 package dev.attest.testkit;
 
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.attest.api.InputRecord;
-import dev.attest.api.Processor;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static dev.attest.testkit.Fixtures.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
+import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A serializer may return the same array from every call, and a deserializer the same object. */
 class ReusedArrayTest {
@@ -64,11 +64,13 @@ class ReusedArrayTest {
     @ValueSource(booleans = {false, true})
     void processorSeesItsOwnRecordIfTheDeserializerReusesAnObject(boolean hasPrefetch) {
         StringBuilder reused = new StringBuilder();
-        Serde<List<StringBuilder>> values = Serdes.serdeFrom((topic, value) -> new byte[0], (topic, bytes) ->
-            List.of(reused.replace(0, reused.length(), new String(bytes, UTF_8))));
+        Serde<List<StringBuilder>> values = Serdes.serdeFrom(
+                (topic, value) -> new byte[0],
+                (topic, bytes) -> List.of(reused.replace(0, reused.length(), new String(bytes, UTF_8))));
         List<String> prefetched = new ArrayList<>();
         List<String> processed = new ArrayList<>();
-        Processor<String, List<StringBuilder>> plain = record -> processed.add(record.requireValue().get(0).toString());
+        Processor<String, List<StringBuilder>> plain =
+                record -> processed.add(record.requireValue().get(0).toString());
         Processor<String, List<StringBuilder>> prefetching = new Processor<>() {
             @Override
             public void prefetch(InputRecord<String, List<StringBuilder>> record) {
@@ -81,12 +83,18 @@ class ReusedArrayTest {
             }
         };
         Deployment deployment = new Deployment(1, INPUT.name());
-        List<String> expected = IntStream.range(0, 100).mapToObj(Integer::toString).toList();
-        expected.forEach(value -> deployment.cluster.append(new ProducerRecord<>(INPUT.name(), 0, 0L, null, value.getBytes(UTF_8))));
+        List<String> expected =
+                IntStream.range(0, 100).mapToObj(Integer::toString).toList();
+        expected.forEach(value ->
+                deployment.cluster.append(new ProducerRecord<>(INPUT.name(), 0, 0L, null, value.getBytes(UTF_8))));
 
-        deployment.restartWorker(0, Application.builder()
-                .addInput(Topic.of(INPUT.name(), Serdes.String(), values), task -> hasPrefetch ? prefetching : plain)
-                .build());
+        deployment.restartWorker(
+                0,
+                Application.builder()
+                        .addInput(
+                                Topic.of(INPUT.name(), Serdes.String(), values),
+                                task -> hasPrefetch ? prefetching : plain)
+                        .build());
         deployment.settle();
 
         assertThat(processed).isEqualTo(expected);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -95,7 +96,8 @@ class ChaosIT {
                 Random random = new Random(SEED);
                 for (int round = 1; round <= ROUND_COUNT; round++) {
                     runRound(injector, reader, random);
-                    System.out.println("Round " + round + ": " + job.checkResults());
+                    System.out.println("Round " + round + ": "
+                            + (injector.hasExceededCallTimeout() ? checkResultsWithRetries(job) : job.checkResults()));
                 }
                 expectsCallTimeout = injector.hasExceededCallTimeout();
                 List<Send> sends = load.stopAndResend();
@@ -113,6 +115,17 @@ class ChaosIT {
                             && (halt.contains("the call has not returned for twice")
                                     || halt.contains(FailurePolicy.HOLD_REASON)));
         }
+    }
+
+    /** A record waits for an operator's retry if its worker dies before the abandoned call has returned. */
+    private static CheckReport checkResultsWithRetries(PaymentsJob job) {
+        CompletableFuture<CheckReport> report = CompletableFuture.supplyAsync(job::checkResults);
+        while (!report.isDone()) {
+            if (job.runCommand("status").output().contains(FailurePolicy.HOLD_REASON)) {
+                System.out.println(job.runCommand("recover", "retry").output());
+            }
+        }
+        return report.join();
     }
 
     static BrokerOptions createBrokerOptions() {
