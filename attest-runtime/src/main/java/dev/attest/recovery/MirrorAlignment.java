@@ -21,7 +21,33 @@ final class MirrorAlignment {
     /** The number of results after that of the record before the offset, or -1 if it has none. */
     private final int laterResultCount;
 
-    MirrorAlignment(TaskResults task, long offset, boolean comparesTimestamps) {
+    /**
+     * Timestamps tell a payment from its retry. They are ignored only if no offset fits them, as for an output with {@code
+     * LogAppendTime}, which a mirror's settings do not show.
+     */
+    static MirrorAlignment alignOffset(TaskResults task, long offset) {
+        var timed = new MirrorAlignment(task, offset, true);
+        if (timed.hasMatch()) {
+            return timed;
+        }
+        var untimed = new MirrorAlignment(task, offset, false);
+        return untimed.hasMatch() && !timed.matchesEarlierOffset(untimed.laterResultCount) ? untimed : timed;
+    }
+
+    private boolean hasMatch() {
+        return laterResultCount >= (earlierInputs.findRecord(0) == null ? 1 : 0);
+    }
+
+    private boolean matchesEarlierOffset(int resultIndex) {
+        for (int index = 1; index < MAX_LATER_RESULT_COUNT && earlierInputs.findRecord(index) != null; index++) {
+            if (matchesEarlierInputs(index, resultIndex)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private MirrorAlignment(TaskResults task, long offset, boolean comparesTimestamps) {
         this.task = task;
         this.offset = offset;
         this.comparesTimestamps = comparesTimestamps;
@@ -35,7 +61,7 @@ final class MirrorAlignment {
     private int countLaterResults() {
         boolean isAtStart = earlierInputs.findRecord(0) == null;
         for (int index = 0; index < MAX_LATER_RESULT_COUNT && task.results().findRecord(index) != null; index++) {
-            if (isAtStart ? isResultOfNextInput(index) : matchesEarlierInputs(index)) {
+            if (isAtStart ? isResultOfNextInput(index) : matchesEarlierInputs(0, index)) {
                 return isAtStart ? index + 1 : index;
             }
         }
@@ -46,10 +72,10 @@ final class MirrorAlignment {
         return nextInput != null && task.results().getRecord(resultIndex).isResultOf(nextInput, comparesTimestamps);
     }
 
-    private boolean matchesEarlierInputs(int resultIndex) {
+    private boolean matchesEarlierInputs(int inputIndex, int resultIndex) {
         long laterOffset = Long.MAX_VALUE;
         for (int index = 0; index < CONTEXT_RECORD_COUNT; index++) {
-            RecordSummary input = earlierInputs.findRecord(index);
+            RecordSummary input = earlierInputs.findRecord(inputIndex + index);
             RecordSummary result = task.results().findRecord(resultIndex + index);
             if (input == null || result == null || result.inputOffset() >= laterOffset) {
                 break;

@@ -199,7 +199,7 @@ final class PositionPlan {
                     task.hasOffsetOfLastResult(),
                     "its last result belongs to an earlier history of " + topic
                             + ", so later results can be missing. Pass --skip-results to continue without them");
-            long offset = planRewind(task, resultsEnd, "");
+            long offset = planRewind(task, findRewind(task, resultsEnd), resultsEnd, "");
             requireAcceptance(
                     offset >= task.inputs().getStartOffset(),
                     "results are missing from offset " + resultsEnd + " of " + topic + ", which no longer has offset "
@@ -224,7 +224,8 @@ final class PositionPlan {
     private void moveToOtherTopic(TaskResults task, InputPosition position, InputPosition target) {
         String topic = task.input().topic();
         long offset = FormerPositions.getOriginalOffset(position);
-        long resultsEnd = Math.max(InputMoves.getHandover(progress, topic).endOffset(), task.getEndOffset());
+        long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
+long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         int replayCount = isUncertain ? task.countResultsFrom(offset) : 0;
         progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
         boolean isNewTopic = !FormerPositions.isUndecided(position)
@@ -236,7 +237,7 @@ final class PositionPlan {
                 && (isNewTopic || (task.getEndOffset() == 0 && (offset <= resultsEnd || policy.isMatchConfirmed())))) {
             return;
         }
-        var alignment = new MirrorAlignment(task, target.offset(), !policy.isMatchConfirmed());
+        var alignment = MirrorAlignment.alignOffset(task, target.offset());
         String remedy = " of " + topic + " %s. Give the offset of the first record without a result, or pass %s";
         if (alignment.skipsInput()) {
             requireAcceptance(
@@ -244,42 +245,54 @@ final class PositionPlan {
                     "the records before offset " + target.offset()
                             + remedy.formatted(
                                     "have no results",
-                                    "--skip-results. If the mirror lacks the output or has changed timestamps, pass --results-match"));
+                                    "--skip-results. If the mirror lacks the output, give the task's own position and --results-match"));
         } else if (alignment.repeatsInput(replayCount)) {
             requireAcceptance(
                     policy.mayRepeat(),
                     "the record at offset " + target.offset()
                             + remedy.formatted("is already in the state", "--repeat-results"));
-        } else if (isUncertain
-                && resultsEnd < offset
-                && alignment.hasInputAfterResults()
-                && !policy.maySkip()
-                && !policy.isMatchConfirmed()) {
-            replayCount = task.countResultsFrom(planRewind(
-                    task,
-                    resultsEnd,
-                    ", or --results-match if the former topic had only transaction markers and aborted records up to offset "
-                            + offset));
+        } else if (isUncertain && resultsEnd < offset && alignment.hasInputAfterResults() && !policy.maySkip()) {
+            Rewind found = findRewind(task, resultsEnd);
+            // The payments that a cut-over has replayed have no results by which the mirror could locate them.
+            if (found != null && FormerPositions.getOffset(found.getProgress(), topic) < handoverEnd) {
+                found = null;
+            }
+            if (found != null || !policy.isMatchConfirmed()) {
+                offset = planRewind(
+                        task,
+                        found,
+                        resultsEnd,
+                        ", or --results-match if the former topic had only transaction markers and aborted records up to offset "
+                                + offset);
+                replayCount = task.countResultsFrom(offset);
+            }
         }
         if (replayCount > 0) {
-            planReplay(task, offset, alignment.skipsInput() ? null : alignment.findReplayRange(replayCount));
+            boolean lacksEarlierResults = !policy.isMatchConfirmed() && task.results().findRecord(replayCount) == null
+ && task.results().getRecord(replayCount - 1).inputOffset() > offset;
+planReplay(task, offset, alignment.skipsInput() || lacksEarlierResults ? null : alignment.findReplayRange(replayCount));
         }
     }
 
+    private @Nullable Rewind findRewind(TaskResults task, long resultsEnd) {
+        return hasAttributes() ? Rewind.findRewind(log, task.input(), resultsEnd, progress) : null;
+    }
+
     /** Returns the input offset of the earlier state. */
-    private long planRewind(TaskResults task, long resultsEnd, String alternative) {
-        Rewind found = hasAttributes() ? Rewind.findRewind(log, task.input(), resultsEnd) : null;
+    private long planRewind(TaskResults task, @Nullable Rewind found, long resultsEnd, String alternative) {
         if (found == null) {
             throw createRefusal("its state is ahead of its results, which end at offset " + resultsEnd + " of "
                     + task.input().topic()
                     + (hasAttributes()
-                            ? ", and the changelog cannot rebuild an earlier state"
+                            ? ", and the changelog cannot rebuild an earlier state, or the later imports cannot be read again."
+ + " On a mirror, move the import topic first"
                             : ", and a rewind needs feature level 2")
                     + ". Pass --skip-results to continue without the missing results" + alternative);
         }
         rewind = found;
-        progress = new InputProgress(
-                progress.positions(), found.getProgress().streamTimeMs(), progress.topicIds(), progress.attributes());
+        SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+ positions.putAll(found.rewindOtherInputs(progress));
+ progress = new InputProgress(positions, found.getProgress().streamTimeMs(), progress.topicIds(), progress.attributes());
         return FormerPositions.getOffset(found.getProgress(), task.input().topic());
     }
 

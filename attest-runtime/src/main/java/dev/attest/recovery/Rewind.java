@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.OffsetRange;
 import dev.attest.protocol.ScratchReplay;
@@ -20,24 +21,42 @@ import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a task back to the state of an earlier commit, so that it writes the results that the output lacks. */
-record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target) {
-    /** Returns the rewind to the last commit at or before {@code maxOffset} that the log can rebuild, or null. */
-    static @Nullable Rewind findRewind(DamagedLog log, TopicPartition input, long maxOffset) {
-        AtomicReference<InputProgress> previous = new AtomicReference<>(InputProgress.INITIAL);
-        return findLastCommit(
+/**
+ * Takes a task back to the state of an earlier commit, so that it processes the later input again.
+ *
+ * @param distances by topic, how many offsets the task has read since {@code target}
+ */
+record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<String, Long> distances) {
+    /**
+     * Returns the rewind from {@code current} to the last commit at or before {@code maxOffset}. Returns null unless the
+     * log can rebuild that commit, and the other inputs retain what the task has read since.
+     */
+    static @Nullable Rewind findRewind(DamagedLog log, TopicPartition input, long maxOffset, InputProgress current) {
+        Rewind found = findLastCommit(
                 log,
                 input,
-                progress -> hasReadOtherInput(
-                        Objects.requireNonNull(previous.getAndSet(progress)), progress, input.topic()),
-                progress -> FormerPositions.getOffset(progress, input.topic()) <= maxOffset);
+                progress -> !InputMoves.getHandover(progress, input.topic()).equals(HandoverState.HELD)
+                        && FormerPositions.getOffset(progress, input.topic()) <= maxOffset);
+        return found != null && found.isRetained(found.rewindOtherInputs(current)) ? found : null;
+    }
+
+    /** Returns the target's positions in the other inputs that were read since, in the offsets of {@code current}. */
+    Map<String, InputPosition> rewindOtherInputs(InputProgress current) {
+        Map<String, InputPosition> positions = new TreeMap<>();
+        current.positions().forEach((topic, position) -> {
+            long distance = distances.getOrDefault(topic, 0L);
+            if (distance != 0 && !topic.equals(input.topic())) {
+                positions.put(topic, new InputPosition(position.offset() - distance, -1));
+            }
+        });
+        return positions;
     }
 
     /** Returns the rewind to the commit that began the replay of {@code current}, or null if it cannot be repeated. */
     static @Nullable Rewind findReplayStart(DamagedLog log, TopicPartition input, InputProgress current) {
         ReplayExpectation failed = Objects.requireNonNull(ReplayExpectation.fromProgress(current, input.topic()));
         AtomicLong minCount = new AtomicLong(failed.expected().count() - 1);
-        Rewind found = findLastCommit(log, input, progress -> false, progress -> {
+        Rewind found = findLastCommit(log, input, progress -> {
             ReplayExpectation earlier = ReplayExpectation.fromProgress(progress, input.topic());
             return earlier != null
                     && earlier.expected().equals(failed.expected())
@@ -47,51 +66,57 @@ record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target) {
                     && earlier.actual().count()
                             == minCount.accumulateAndGet(earlier.actual().count(), Math::min);
         });
-        return found != null && found.hasRetainedPositions() ? found : null;
+        return found != null && found.isRetained(found.getProgress().positions()) ? found : null;
     }
 
-    private boolean hasRetainedPositions() {
-        return getProgress().positions().entrySet().stream().allMatch(entry -> {
+    /** A position of a former topic is out of range. */
+private boolean isRetained(Map<String, InputPosition> positions) { return positions.entrySet().stream().allMatch(entry -> {
             OffsetRange retained = InputProbe.getOffsets(log, new TopicPartition(entry.getKey(), input.partition()));
             return entry.getValue().offset() >= retained.start()
                     && entry.getValue().offset() <= retained.end();
         });
     }
 
-    /** Finds the last commit that the log can rebuild and that {@code isTarget} accepts, unless a later one {@code excludesEarlier}. */
-    private static @Nullable Rewind findLastCommit(
-            DamagedLog log,
-            TopicPartition input,
-            Predicate<InputProgress> excludesEarlier,
-            Predicate<InputProgress> isTarget) {
+    /** Finds the last commit that the log can rebuild and that {@code isTarget} accepts. */
+    private static @Nullable Rewind findLastCommit(DamagedLog log, TopicPartition input, Predicate<InputProgress> isTarget) {
         AtomicReference<@Nullable CommitHeader> first = new AtomicReference<>();
-        AtomicReference<@Nullable CommittedRecord> found = new AtomicReference<>();
+        AtomicReference<@Nullable CommitHeader> previous = new AtomicReference<>();
+        AtomicReference<@Nullable Rewind> found = new AtomicReference<>();
         ChangelogSource source = log.getSource();
         source.readCommits(
                 input.partition(), source.getOffsets(input.partition()).start(), 0, UnreadableRecords.SKIP, commit -> {
                     CommitHeader header = commit.record().getHeader();
                     first.compareAndSet(null, header);
-                    if (excludesEarlier.test(header.progress())) {
+                    CommitHeader before = previous.getAndSet(header);
+                    Rewind candidate = found.get();
+                    if (candidate != null && !candidate.addDistances(Objects.requireNonNull(before), header)) {
                         found.set(null);
                     }
-                    if (header.rebuildStart().sequence()
-                                    >= Objects.requireNonNull(first.get()).sequence()
+                    if (header.rebuildStart().sequence() >= Objects.requireNonNull(first.get()).sequence()
                             && isTarget.test(header.progress())) {
-                        found.set(commit);
+                        found.set(new Rewind(log, input, commit, new TreeMap<>()));
                     }
                 });
-        CommittedRecord target = found.get();
-        return target == null ? null : new Rewind(log, input, target);
+        return found.get();
     }
 
-    /** The other inputs keep their positions, because their processed records can be deleted. */
-    private static boolean hasReadOtherInput(InputProgress before, InputProgress after, String topic) {
-        return after.positions().keySet().stream().anyMatch(other -> {
-            InputPosition position = before.positions().get(other);
-            return !other.equals(topic)
-                    && (position == null || !FormerPositions.isFormer(position))
-                    && FormerPositions.getOffset(before, other) != FormerPositions.getOffset(after, other);
-        });
+    /** Adds what the task has read between two consecutive commits. Returns false if that is unknown. */
+    private boolean addDistances(CommitHeader before, CommitHeader after) {
+        for (var entry : after.progress().positions().entrySet()) {
+            String topic = entry.getKey();
+            InputPosition position = before.progress().positions().get(topic);
+            boolean changesTopic = position != null && FormerPositions.isFormer(position) && !FormerPositions.isFormer(entry.getValue());
+            // A move keeps the rebuild start, and a reseed does not.
+            if (topic.equals(input.topic()) || (changesTopic && before.rebuildStart().equals(after.rebuildStart()))) {
+                continue;
+            }
+            long distance = FormerPositions.getOffset(after.progress(), topic) - FormerPositions.getOffset(before.progress(), topic);
+            if (changesTopic || distance < 0) {
+                return false;
+            }
+            distances.merge(topic, distance, Long::sum);
+        }
+        return true;
     }
 
     InputProgress getProgress() {

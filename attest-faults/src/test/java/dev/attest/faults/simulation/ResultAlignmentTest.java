@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import java.util.function.LongUnaryOperator;
+import dev.attest.payments.Total;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -341,6 +343,72 @@ class ResultAlignmentTest extends RecoveryTestBase {
     }
 
     @Test
+    void rewindOnAMirrorReadsALaterImportAgain() {
+        byte[] merchant = "imported".getBytes(StandardCharsets.UTF_8);
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal(merchant, "EUR".getBytes(StandardCharsets.UTF_8), new Total(1_000, 1));
+        appendImport(ImportMarker.createOpening(1, 0).encodeKey(), new ImportBatch());
+        appendImport(null, batch);
+        appendImport(ImportMarker.createClosing(1).encodeKey(), new ImportBatch());
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
+        mirrorTopic(getImportTopic(), 100);
+        mirrorAndReseed(machine.getDisk(), 70, 80, 100);
+        Consumer<DamagedLog> move = moveInput(readTopic(OUTPUT).size());
+
+        assertThatThrownBy(() -> runAction(move)).hasMessageContaining("move the import topic first");
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), 3L), false, ResultPolicy.EXACT));
+        runAction(move);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        runAndCheckResults();
+
+        int resultCount = readTopic(OUTPUT).size();
+        byte[] payment = "{\"payment_id\":\"a\",\"amount_minor\":1,\"currency\":\"EUR\"}".getBytes(StandardCharsets.UTF_8);
+        environment.cluster().append(new ProducerRecord<>(input, 0, scheduler.getEpochMs(), merchant, payment));
+        runFor(5_000);
+        assertThat(parseTotal(readTopic(OUTPUT).get(resultCount))).isEqualTo("\"total_minor\":1001,\"payment_count\":2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mirrorOfAnOutputWithAppendTimesIsRewound(boolean isMatchConfirmed) {
+        var originalResults = readTopic(OUTPUT);
+mirrorTopic(OUTPUT, 100, timestampMs -> scheduler.getEpochMs());
+        mirrorAndReseed(machine.getDisk(), 70, 80, 100);
+        long offset = readTopic(OUTPUT).size();
+
+        assertThatThrownBy(() -> runAction(moveInput(offset + 1))).hasMessageContaining("have no results");
+        assertThatThrownBy(() -> runAction(moveInput(0))).hasMessageContaining("is already in the state");
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, offset), false, new ResultPolicy(false, false, isMatchConfirmed)));
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        var results = new ArrayList<>(runUnderLoad());
+// The model expects the timestamps of the input.
+IntStream.range(0, (int) offset).forEach(index -> results.set(index, originalResults.get(index)));
+checkResults(results);
+}
+
+@Test
+void mirrorRefusesAnOffsetAfterPaymentsThatWereSentAgain() {
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+        readTopic(input).forEach(record -> environment.cluster().append(new ProducerRecord<>(input, 0, scheduler.getEpochMs(), record.key(), record.value())));
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size()))).hasMessageContaining("have no results");
+    }
+
+    @Test
+    void mirrorWhoseOutputStartsAfterTheStateRefusesTheReplay() {
+        var results = readTopic(OUTPUT);
+        environment.getPartition(OUTPUT, 0).deleteBefore(results.get(results.size() - 5).offset());
+        mirrorAndReseed(olderDisk, 10, 100, 100);
+
+        assertThatThrownBy(() -> runAction(moveInput(results.size()))).hasMessageContaining("Reseed from a newer disk");
+    }
+
+    @Test
     void resultsOfAFormerInputDoNotBlockALaterReseed() {
         recreateTopic(input);
         runAction(Repin::replaceIdentity);
@@ -461,6 +529,10 @@ class ResultAlignmentTest extends RecoveryTestBase {
     }
 
     private void mirrorTopic(String topic, int percent) {
+        mirrorTopic(topic, percent, LongUnaryOperator.identity());
+    }
+
+    private void mirrorTopic(String topic, int percent, LongUnaryOperator timestampMapping) {
         var records = readTopic(topic);
         recreateTopic(topic);
         records.subList(0, records.size() * percent / 100)
@@ -468,8 +540,7 @@ class ResultAlignmentTest extends RecoveryTestBase {
                         .cluster()
                         .append(ProducerRecords.createRecord(
                                 topic,
-                                0,
-                                record.timestamp(),
+                                0, timestampMapping.applyAsLong(record.timestamp()),
                                 record.key(),
                                 record.value(),
                                 List.of(record.headers().toArray()))));
@@ -484,13 +555,20 @@ class ResultAlignmentTest extends RecoveryTestBase {
     }
 
     private void runAndCheckResults() {
+checkResults(runUnderLoad());
+}
+
+private List<ConsumerRecord<byte[], byte[]>> runUnderLoad() {
         machine.setEnabled(true);
         producer.start(300);
         runFor(5_000);
         producer.stop();
         runFor(30_000);
-        collectPayments();
-        var results = readTopic(OUTPUT);
+        return readTopic(OUTPUT);
+}
+
+private void checkResults(List<ConsumerRecord<byte[], byte[]>> results) {
+collectPayments();
         assertThat(results.stream().map(ResultAlignmentTest::getIndex).toList())
                 .isEqualTo(List.copyOf(payments.keySet()));
         var inputs = results.stream()
