@@ -227,6 +227,10 @@ public final class CommitReader implements AutoCloseable {
                 return null;
             }
             readBytes += length;
+            if (schemaSearch == SchemaSearch.READING_BACK && offset == firstOffset) {
+                // An incomplete record before the first requested commit is not this reader's finding.
+                decoder.discardParts();
+            }
             CommitRecordDecoder.Decoded decoded =
                     decoder.addPart(offset, new ByteReader(records.getArray(), start, start + length));
             return decoded == null ? null : new CommittedRecord(decoded.record(), decoded.offset());

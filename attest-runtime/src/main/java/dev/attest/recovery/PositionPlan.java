@@ -225,7 +225,7 @@ final class PositionPlan {
         String topic = task.input().topic();
         long offset = FormerPositions.getOriginalOffset(position);
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
-long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
+        long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         int replayCount = isUncertain ? task.countResultsFrom(offset) : 0;
         progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
         boolean isNewTopic = !FormerPositions.isUndecided(position)
@@ -268,9 +268,13 @@ long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
             }
         }
         if (replayCount > 0) {
-            boolean lacksEarlierResults = !policy.isMatchConfirmed() && task.results().findRecord(replayCount) == null
- && task.results().getRecord(replayCount - 1).inputOffset() > offset;
-planReplay(task, offset, alignment.skipsInput() || lacksEarlierResults ? null : alignment.findReplayRange(replayCount));
+            boolean lacksEarlierResults = !policy.isMatchConfirmed()
+                    && task.results().findRecord(replayCount) == null
+                    && task.results().getRecord(replayCount - 1).inputOffset() > offset;
+            planReplay(
+                    task,
+                    offset,
+                    alignment.skipsInput() || lacksEarlierResults ? null : alignment.findReplayRange(replayCount));
         }
     }
 
@@ -285,14 +289,15 @@ planReplay(task, offset, alignment.skipsInput() || lacksEarlierResults ? null : 
                     + task.input().topic()
                     + (hasAttributes()
                             ? ", and the changelog cannot rebuild an earlier state, or the later imports cannot be read again."
- + " On a mirror, move the import topic first"
+                                    + " On a mirror, move the import topic first"
                             : ", and a rewind needs feature level 2")
                     + ". Pass --skip-results to continue without the missing results" + alternative);
         }
         rewind = found;
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
- positions.putAll(found.rewindOtherInputs(progress));
- progress = new InputProgress(positions, found.getProgress().streamTimeMs(), progress.topicIds(), progress.attributes());
+        positions.putAll(found.rewindOtherInputs(progress));
+        progress = new InputProgress(
+                positions, found.getProgress().streamTimeMs(), progress.topicIds(), progress.attributes());
         return FormerPositions.getOffset(found.getProgress(), task.input().topic());
     }
 

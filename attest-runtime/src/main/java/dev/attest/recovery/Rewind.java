@@ -70,7 +70,8 @@ record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<
     }
 
     /** A position of a former topic is out of range. */
-private boolean isRetained(Map<String, InputPosition> positions) { return positions.entrySet().stream().allMatch(entry -> {
+    private boolean isRetained(Map<String, InputPosition> positions) {
+        return positions.entrySet().stream().allMatch(entry -> {
             OffsetRange retained = InputProbe.getOffsets(log, new TopicPartition(entry.getKey(), input.partition()));
             return entry.getValue().offset() >= retained.start()
                     && entry.getValue().offset() <= retained.end();
@@ -78,7 +79,8 @@ private boolean isRetained(Map<String, InputPosition> positions) { return positi
     }
 
     /** Finds the last commit that the log can rebuild and that {@code isTarget} accepts. */
-    private static @Nullable Rewind findLastCommit(DamagedLog log, TopicPartition input, Predicate<InputProgress> isTarget) {
+    private static @Nullable Rewind findLastCommit(
+            DamagedLog log, TopicPartition input, Predicate<InputProgress> isTarget) {
         AtomicReference<@Nullable CommitHeader> first = new AtomicReference<>();
         AtomicReference<@Nullable CommitHeader> previous = new AtomicReference<>();
         AtomicReference<@Nullable Rewind> found = new AtomicReference<>();
@@ -92,7 +94,8 @@ private boolean isRetained(Map<String, InputPosition> positions) { return positi
                     if (candidate != null && !candidate.addDistances(Objects.requireNonNull(before), header)) {
                         found.set(null);
                     }
-                    if (header.rebuildStart().sequence() >= Objects.requireNonNull(first.get()).sequence()
+                    if (header.rebuildStart().sequence()
+                                    >= Objects.requireNonNull(first.get()).sequence()
                             && isTarget.test(header.progress())) {
                         found.set(new Rewind(log, input, commit, new TreeMap<>()));
                     }
@@ -105,12 +108,16 @@ private boolean isRetained(Map<String, InputPosition> positions) { return positi
         for (var entry : after.progress().positions().entrySet()) {
             String topic = entry.getKey();
             InputPosition position = before.progress().positions().get(topic);
-            boolean changesTopic = position != null && FormerPositions.isFormer(position) && !FormerPositions.isFormer(entry.getValue());
+            boolean changesTopic = position != null
+                    && FormerPositions.isFormer(position)
+                    && !FormerPositions.isFormer(entry.getValue());
             // A move keeps the rebuild start, and a reseed does not.
-            if (topic.equals(input.topic()) || (changesTopic && before.rebuildStart().equals(after.rebuildStart()))) {
+            if (topic.equals(input.topic())
+                    || (changesTopic && before.rebuildStart().equals(after.rebuildStart()))) {
                 continue;
             }
-            long distance = FormerPositions.getOffset(after.progress(), topic) - FormerPositions.getOffset(before.progress(), topic);
+            long distance = FormerPositions.getOffset(after.progress(), topic)
+                    - FormerPositions.getOffset(before.progress(), topic);
             if (changesTopic || distance < 0) {
                 return false;
             }

@@ -85,6 +85,12 @@ public final class CommitRecordDecoder {
         return decodeBody(version, joined, firstOffset);
     }
 
+    /** Discards the parts of an incomplete record. */
+    public void discardParts() {
+        slices.clear();
+        nextIndex = 0;
+    }
+
     /** Returns about the size of the record if {@code part} is its first part, and otherwise 0. */
     public static long estimateRecordBytes(ByteReader part) {
         long partBytes = part.getRemaining();

@@ -1,7 +1,5 @@
 package dev.attest.faults.simulation;
 
-import java.util.function.LongUnaryOperator;
-import dev.attest.payments.Total;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,6 +12,7 @@ import dev.attest.log.ProducerRecords;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportMarker;
 import dev.attest.payments.PaymentResults;
+import dev.attest.payments.Total;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Diagnosis;
 import dev.attest.recovery.MoveInput;
@@ -32,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -358,43 +358,50 @@ class ResultAlignmentTest extends RecoveryTestBase {
         Consumer<DamagedLog> move = moveInput(readTopic(OUTPUT).size());
 
         assertThatThrownBy(() -> runAction(move)).hasMessageContaining("move the import topic first");
-        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), 3L), false, ResultPolicy.EXACT));
+        runAction(log ->
+                MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), 3L), false, ResultPolicy.EXACT));
         runAction(move);
         runAction(RecoveryTestBase::setCopiesAside);
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
 
         int resultCount = readTopic(OUTPUT).size();
-        byte[] payment = "{\"payment_id\":\"a\",\"amount_minor\":1,\"currency\":\"EUR\"}".getBytes(StandardCharsets.UTF_8);
+        byte[] payment =
+                "{\"payment_id\":\"a\",\"amount_minor\":1,\"currency\":\"EUR\"}".getBytes(StandardCharsets.UTF_8);
         environment.cluster().append(new ProducerRecord<>(input, 0, scheduler.getEpochMs(), merchant, payment));
         runFor(5_000);
-        assertThat(parseTotal(readTopic(OUTPUT).get(resultCount))).isEqualTo("\"total_minor\":1001,\"payment_count\":2");
+        assertThat(parseTotal(readTopic(OUTPUT).get(resultCount)))
+                .isEqualTo("\"total_minor\":1001,\"payment_count\":2");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void mirrorOfAnOutputWithAppendTimesIsRewound(boolean isMatchConfirmed) {
         var originalResults = readTopic(OUTPUT);
-mirrorTopic(OUTPUT, 100, timestampMs -> scheduler.getEpochMs());
+        mirrorTopic(OUTPUT, 100, timestampMs -> scheduler.getEpochMs());
         mirrorAndReseed(machine.getDisk(), 70, 80, 100);
         long offset = readTopic(OUTPUT).size();
 
         assertThatThrownBy(() -> runAction(moveInput(offset + 1))).hasMessageContaining("have no results");
         assertThatThrownBy(() -> runAction(moveInput(0))).hasMessageContaining("is already in the state");
-        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, offset), false, new ResultPolicy(false, false, isMatchConfirmed)));
+        runAction(log -> MoveInput.movePositions(
+                log, PARTITIONS, Map.of(input, offset), false, new ResultPolicy(false, false, isMatchConfirmed)));
         runAction(RecoveryTestBase::setCopiesAside);
         runAction(RecoveryTestBase::resumeTask);
 
         var results = new ArrayList<>(runUnderLoad());
-// The model expects the timestamps of the input.
-IntStream.range(0, (int) offset).forEach(index -> results.set(index, originalResults.get(index)));
-checkResults(results);
-}
+        // The model expects the timestamps of the input.
+        IntStream.range(0, (int) offset).forEach(index -> results.set(index, originalResults.get(index)));
+        checkResults(results);
+    }
 
-@Test
-void mirrorRefusesAnOffsetAfterPaymentsThatWereSentAgain() {
+    @Test
+    void mirrorRefusesAnOffsetAfterPaymentsThatWereSentAgain() {
         mirrorAndReseed(machine.getDisk(), 100, 100, 100);
-        readTopic(input).forEach(record -> environment.cluster().append(new ProducerRecord<>(input, 0, scheduler.getEpochMs(), record.key(), record.value())));
+        readTopic(input)
+                .forEach(record -> environment
+                        .cluster()
+                        .append(new ProducerRecord<>(input, 0, scheduler.getEpochMs(), record.key(), record.value())));
 
         assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size()))).hasMessageContaining("have no results");
     }
@@ -402,7 +409,9 @@ void mirrorRefusesAnOffsetAfterPaymentsThatWereSentAgain() {
     @Test
     void mirrorWhoseOutputStartsAfterTheStateRefusesTheReplay() {
         var results = readTopic(OUTPUT);
-        environment.getPartition(OUTPUT, 0).deleteBefore(results.get(results.size() - 5).offset());
+        environment
+                .getPartition(OUTPUT, 0)
+                .deleteBefore(results.get(results.size() - 5).offset());
         mirrorAndReseed(olderDisk, 10, 100, 100);
 
         assertThatThrownBy(() -> runAction(moveInput(results.size()))).hasMessageContaining("Reseed from a newer disk");
@@ -540,7 +549,8 @@ void mirrorRefusesAnOffsetAfterPaymentsThatWereSentAgain() {
                         .cluster()
                         .append(ProducerRecords.createRecord(
                                 topic,
-                                0, timestampMapping.applyAsLong(record.timestamp()),
+                                0,
+                                timestampMapping.applyAsLong(record.timestamp()),
                                 record.key(),
                                 record.value(),
                                 List.of(record.headers().toArray()))));
@@ -555,20 +565,20 @@ void mirrorRefusesAnOffsetAfterPaymentsThatWereSentAgain() {
     }
 
     private void runAndCheckResults() {
-checkResults(runUnderLoad());
-}
+        checkResults(runUnderLoad());
+    }
 
-private List<ConsumerRecord<byte[], byte[]>> runUnderLoad() {
+    private List<ConsumerRecord<byte[], byte[]>> runUnderLoad() {
         machine.setEnabled(true);
         producer.start(300);
         runFor(5_000);
         producer.stop();
         runFor(30_000);
         return readTopic(OUTPUT);
-}
+    }
 
-private void checkResults(List<ConsumerRecord<byte[], byte[]>> results) {
-collectPayments();
+    private void checkResults(List<ConsumerRecord<byte[], byte[]>> results) {
+        collectPayments();
         assertThat(results.stream().map(ResultAlignmentTest::getIndex).toList())
                 .isEqualTo(List.copyOf(payments.keySet()));
         var inputs = results.stream()
