@@ -12,7 +12,7 @@
 | Commit the group's offsets in the transaction | That partition could then be torn or miss its marker too |
 | A header on each result | Results have exactly their input's headers |
 
-**Wrong guess.** The first version ignored a receipt below the last commit. The repair of a tear can move that commit past it.
+**Wrong guess.** The first version ignored a receipt below the last commit. The repair of a tear can move that commit past it. And `resume` cleared the halt without an option, after which the results repeated; it now refuses until the operator has compared them.
 
 **Tests.** `SharedOutputLossTest`, `LogContract#commitStoresItsWriteReceiptInTheGroup`.
 

@@ -47,7 +47,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
             TopicPartition name = new TopicPartition(topic.getKey(), partition);
             UUID id = topic.getValue().id();
             candidates.add(name);
-            if (check.getBaseline().outputs().findOffset(id) != null) {
+            if (check.getBaseline().outputs().findOffset(id) != null && !control.isOutputShared(id)) {
                 long endOffset = scheduling.waitForResult("the end of " + name, log.getHighWatermark(name));
                 check.startSearch(
                         new LostCommitCheck.OutputEnd(name.topic(), id, endOffset),
@@ -70,6 +70,18 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                         partition, source.getOffsets(partition).end()))
                 ? evidence
                 : new LostCommits(null, null);
+    }
+
+    /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
+    static boolean hasLostReceipt(DamagedLog log, int partition) {
+        ChangelogSource source = log.getSource();
+        var changelog = source.openChangelog(partition);
+        var offsets = log.waitForResult("the consumer group's offsets", source.getLog().fetchPublishedOffsets(List.of(changelog.partition())));
+        if (offsets.isEmpty()) { return false; }
+        UUID changelogId = source.getIdentity(partition).changelogTopicId();
+        var check = new LostCommitCheck(changelog, null, OutputOffsets.EMPTY, log.getControl().getBaseline(partition));
+        log.waitUntil("the write receipt of task " + partition, () -> check.pollReceipt(offsets, changelogId));
+        return check.findGroupEvidence(offsets, changelogId) != null;
     }
 
     /** Returns the reason with which the next owner would halt, or null. */

@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.recovery.ResultPolicy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.KnownBug;
@@ -37,16 +39,11 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
     }
 
     @Test
-    void resumeSupersedesTheReceipt() {
+    void resumeSupersedesTheReceiptOnlyIfResultsMayRepeat() {
         assertThat(countRepeatedResults(this::isInput)).isZero();
 
-        assertThat(new RecoverProcess(
-                                environment,
-                                fleet,
-                                new History(environment.workload(), 2),
-                                fleet.machines().get(0).getDisk())
-                        .runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.REPEAT)))
-                .isTrue();
+        assertThatThrownBy(() -> resumeTask(ResultPolicy.EXACT)).hasMessageContaining("--repeat-results");
+        resumeTask(RecoveryTestBase.REPEAT);
         runFor(20_000);
 
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
@@ -77,6 +74,16 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(resultCount);
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
     }
+
+private void resumeTask(ResultPolicy policy) {
+        assertThat(new RecoverProcess(
+                                environment,
+                                fleet,
+                                new History(environment.workload(), 2),
+                                fleet.machines().get(0).getDisk())
+                        .runAction(log -> Resume.clearHalts(log, List.of(0), policy)))
+                .isTrue();
+}
 
     private boolean isInput(String topic) {
         return environment.getTopics().inputs().contains(topic);
