@@ -76,10 +76,14 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     static boolean hasLostReceipt(DamagedLog log, int partition) {
         ChangelogSource source = log.getSource();
         var changelog = source.openChangelog(partition);
-        var offsets = log.waitForResult("the consumer group's offsets", source.getLog().fetchPublishedOffsets(List.of(changelog.partition())));
-        if (offsets.isEmpty()) { return false; }
+        var offsets = log.waitForResult(
+                "the consumer group's offsets", source.getLog().fetchPublishedOffsets(List.of(changelog.partition())));
+        if (offsets.isEmpty()) {
+            return false;
+        }
         UUID changelogId = source.getIdentity(partition).changelogTopicId();
-        var check = new LostCommitCheck(changelog, null, OutputOffsets.EMPTY, log.getControl().getBaseline(partition));
+        var check = new LostCommitCheck(
+                changelog, null, OutputOffsets.EMPTY, log.getControl().getBaseline(partition));
         log.waitUntil("the write receipt of task " + partition, () -> check.pollReceipt(offsets, changelogId));
         return check.findGroupEvidence(offsets, changelogId) != null;
     }

@@ -39,7 +39,9 @@ final class PositionPlan {
         this.policy = policy;
         progress = FormerPositions.getProgress(log, last);
         hasDiverged = HaltNote.DIVERGED.isSet(log, partition)
-                || !log.findLaterPublishedOffsets(partition, progress).isEmpty() || LostCommits.hasLostReceipt(log, partition); isUncertain = hasDiverged || HaltNote.UNVERIFIED.isSet(log, partition);
+                || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
+                || LostCommits.hasLostReceipt(log, partition);
+        isUncertain = hasDiverged || HaltNote.UNVERIFIED.isSet(log, partition);
         wasMoved = HaltNote.MOVED.isSet(log, partition);
     }
 

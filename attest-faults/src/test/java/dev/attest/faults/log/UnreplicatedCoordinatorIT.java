@@ -149,6 +149,27 @@ class UnreplicatedCoordinatorIT {
     }
 
     @Test
+    void noRecordPrecedesTheReplicationOfItsPartitionsRegistration() {
+        blockFollower();
+        long logBytes = getLogBytes(1);
+        CompletableFuture<long[]> commit = fixture.commit(writer, "2");
+        fixture.waitUntil(() -> getLogBytes(1) > logBytes);
+        electCoordinator(1);
+        waitForState(TransactionState.ONGOING);
+
+        assertNoSuccess(List.of(commit));
+        assertThat(fixture.waitFor(log.getHighWatermark(fixture.getOutput(0))))
+                .as("end of the output")
+                .isEqualTo(2);
+
+        electCoordinator(2);
+        MetadataBarrier.waitForBrokers(admin);
+        rules.forEach(ProxyRule::close);
+        fixture.waitFor(commit);
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+    }
+
+    @Test
     void fenceCompletesALostCommitThatHasAMarker() {
         ProxyRule heldCommit = holdCommitRequest(() -> fixture.commit(writer, "2"));
         loseDecisionAfterChangelogMarker(heldCommit::close, writer::close);

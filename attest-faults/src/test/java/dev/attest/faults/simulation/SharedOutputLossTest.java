@@ -1,12 +1,12 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.recovery.ResultPolicy;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -75,7 +75,7 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
     }
 
-private void resumeTask(ResultPolicy policy) {
+    private void resumeTask(ResultPolicy policy) {
         assertThat(new RecoverProcess(
                                 environment,
                                 fleet,
@@ -83,7 +83,7 @@ private void resumeTask(ResultPolicy policy) {
                                 fleet.machines().get(0).getDisk())
                         .runAction(log -> Resume.clearHalts(log, List.of(0), policy)))
                 .isTrue();
-}
+    }
 
     private boolean isInput(String topic) {
         return environment.getTopics().inputs().contains(topic);

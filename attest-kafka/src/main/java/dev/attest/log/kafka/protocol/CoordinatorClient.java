@@ -135,8 +135,8 @@ final class CoordinatorClient {
                     check.checkRetry();
                 }
                 AbstractResponse response = sendRequest(target, request);
-                if (mayBeAppended && request.apiKey() == ApiKeys.END_TXN) {
-                    response = confirmCommit(target, request);
+                if (mayBeAppended && request.apiKey() != ApiKeys.INIT_PRODUCER_ID) {
+                    response = confirmRequest(target, request);
                 }
                 pendingRequest = null;
                 return response;
@@ -161,13 +161,13 @@ final class CoordinatorClient {
     }
 
     /**
-     * A coordinator accepts a repeated commit from its memory, without a write. So the answer is only a description, and
+     * A coordinator accepts a repeated commit or registration from its memory, without a write. So the answer is only a description, and
      * the rule of {@link DurableState} applies.
      */
-    private AbstractResponse confirmCommit(Node target, AbstractRequest.Builder<?> commit)
+    private AbstractResponse confirmRequest(Node target, AbstractRequest.Builder<?> request)
             throws IOException, InterruptedException {
         int epoch = readLeaderEpoch(target);
-        AbstractResponse response = sendRequest(target, commit);
+        AbstractResponse response = sendRequest(target, request);
         sendRequest(
                 target,
                 ReplicationProbe.createRequest(

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -184,7 +185,7 @@ public final class TransactionalProducer implements AutoCloseable {
     /** Begins the next transaction on {@code partitions}, for {@link #commit} to end. Returns false if none has a leader. */
     public boolean begin(Set<TopicPartition> partitions) throws InterruptedException {
         ProducerEpoch current = takeEpoch();
-        addPartitions(current, partitions);
+        addPartitions(current, partitions, partition -> connections.findLeader(partition) != null);
         epoch = current;
         return !addedPartitions.isEmpty();
     }
@@ -228,9 +229,10 @@ public final class TransactionalProducer implements AutoCloseable {
                 PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, appendedWrites);
         appendedWrites.clear();
         long encodedMs = BrokerConnections.getNowMs();
-        if (hasSeveralLeaders(writes.keySet())) {
-            addPartitions(current, writes.keySet());
-        }
+        addPartitions(
+                current,
+                writes.keySet(),
+                partition -> connections.getMetadata().fetch().partition(partition) != null);
         long addedMs = BrokerConnections.getNowMs();
         sender.sendAll(writes.values());
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
@@ -338,22 +340,16 @@ public final class TransactionalProducer implements AutoCloseable {
         }
     }
 
-    private boolean hasSeveralLeaders(Set<TopicPartition> partitions) {
-        Set<@Nullable Node> leaders = new HashSet<>();
-        for (TopicPartition partition : partitions) {
-            leaders.add(connections.findLeader(partition));
-        }
-        return leaders.size() > 1;
-    }
-
     /**
-     * A leader would add its partitions itself, but the coordinator replicates one addition at a time, so a transaction
-     * would wait for as many replications as it has leaders. A partition whose leader is unknown is left to that.
+     * Registers the selected {@code partitions} durably. A leader would add its own, but accepts an answer from a coordinator's
+     * unreplicated state. If that is lost, the records never get a marker.
      */
-    private void addPartitions(ProducerEpoch transaction, Set<TopicPartition> partitions) throws InterruptedException {
+    private void addPartitions(
+            ProducerEpoch transaction, Set<TopicPartition> partitions, Predicate<TopicPartition> isSelected)
+            throws InterruptedException {
         List<TopicPartition> missing = new ArrayList<>();
         for (TopicPartition partition : partitions) {
-            if (!addedPartitions.contains(partition) && connections.findLeader(partition) != null) {
+            if (!addedPartitions.contains(partition) && isSelected.test(partition)) {
                 missing.add(partition);
             }
         }
