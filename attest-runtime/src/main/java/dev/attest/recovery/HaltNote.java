@@ -15,7 +15,7 @@ enum HaltNote {
     DIVERGED("state and results can differ"),
     /** A position was moved after the comparison with the results, whose offsets no longer apply. */
     MOVED("input moved"),
-    /** A reseed has left the mirrored commits for a {@link Rewind}. The resume deletes them. */
+    /** A reseed has left the earlier commits for a {@link Rewind}. The resume deletes them. */
     UNTRUNCATED("mirrored commits kept");
 
     /** Parts of the reasons with which workers report lost commits. */

@@ -107,22 +107,22 @@ public final class Reseed {
         TaskResults task = TaskResults.findResults(log, partition, progress);
         InputPosition position =
                 task == null ? null : progress.positions().get(task.input().topic());
-        if (task != null
+        boolean isAheadOfResults = task != null
                 && position != null
                 && !FormerPositions.isFormer(position)
-                && !isAtLastCommit
-                && !policy.maySkip()
-                && task.lacksResults(log, progress)) {
+                && task.lacksResults(log, progress);
+        if (isAheadOfResults && !isAtLastCommit && !policy.maySkip()) {
             log.printLine(
                     "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
                             + " is ahead of the results, which end at offset " + task.getEndOffset()
                             + ". Use an older disk, or the log with set-aside. If neither has the task, --skip-results accepts this disk");
             return;
         }
-        boolean mayNeedRewind = task != null
-                && position != null
-                && FormerPositions.isUndecided(position)
-                && FormerPositions.getOriginalOffset(position) > task.getEndOffset();
+        boolean mayNeedRewind = isAheadOfResults
+                || (task != null
+                        && position != null
+                        && FormerPositions.isUndecided(position)
+                        && FormerPositions.getOriginalOffset(position) > task.getEndOffset());
         boolean isMirror =
                 !content.identity().clusterId().equals(log.getDescription().clusterId());
         log.applyChange(

@@ -70,7 +70,7 @@ public final class Resume {
         if (HaltNote.UNTRUNCATED.isSet(log, partition)) {
             TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
             log.applyChange(
-                    "delete the mirrored commits of task " + partition,
+                    "delete the commits before the reseed of task " + partition,
                     () -> log.waitForResult(
                             "the truncation of " + changelog,
                             log.getWritingLog()

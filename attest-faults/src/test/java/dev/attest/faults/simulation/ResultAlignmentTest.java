@@ -66,6 +66,20 @@ class ResultAlignmentTest extends RecoveryTestBase {
         runAndCheckResults();
     }
 
+    @Test
+    void reseedFromADiskThatTheLogContinuesKeepsTheCommitsForARewind() {
+        loseTail(OUTPUT, 40);
+        loseCommits(90);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runAction(olderDisk, RecoveryTestBase::reseedTask);
+        }
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        runAndCheckResults();
+    }
+
     static IntStream listSeeds() {
         return IntStream.range(0, 12);
     }
