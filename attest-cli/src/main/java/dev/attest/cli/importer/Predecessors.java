@@ -104,13 +104,20 @@ final class Predecessors {
 
     /** Tells a later restore that the new application has taken their imports over. */
     void recordSuccessor() {
-        // A worker of 0.1.0 would refuse the record.
-        writerIds.stream()
-                .filter(id -> findMetadata(id)
-                        .filter(metadata -> metadata.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2))
-                        .isPresent())
-                .forEach(id -> ImportHistory.readHistory(reader, id)
-                        .writeSuccessor(tasks.changelog().getLog(), tasks.applicationId()));
+        for (String id : writerIds) {
+            // A worker of 0.1.0 would refuse the record.
+            boolean acceptsRecord = findMetadata(id)
+                    .filter(metadata -> metadata.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2))
+                    .isPresent();
+            ImportHistory history = ImportHistory.readHistory(reader, id);
+            if (acceptsRecord
+                    && history.findSuccessor()
+                            .filter(writerIds::contains)
+                            .filter(this::hasControlTopic)
+                            .isEmpty()) {
+                history.writeSuccessor(tasks.changelog().getLog(), tasks.applicationId());
+            }
+        }
     }
 
     private void inspectApplication(String id, ApplicationMetadata own, String outputTopic) {
