@@ -3,6 +3,7 @@ package dev.attest.membership;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.Logged;
 import dev.attest.control.WorkerId;
+import dev.attest.runtime.MajorityClock;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.task.CopyReport;
@@ -168,7 +169,9 @@ public final class Election {
                 nowMs - membership.getLastOutageMs() < context.timing().allowanceMs()
                         ? List.of()
                         : listProbedTasks(members),
-                MajorityClock.findMajorityEpochMs(members, nowMs));
+                MajorityClock.findMajorityEpochMs(members.stream()
+                        .map(member -> member.estimateEpochMs(nowMs))
+                        .toList()));
         if (needsReports
                 || nowMs - sentMs >= intervalMs
                 || !next.succession().equals(latest.succession())

@@ -20,7 +20,7 @@ import java.util.List;
  * @param term grows with each takeover
  * @param reportRequestId changes when every worker should send its details
  * @param probedTasks stalled tasks whose standbys should run their {@link BrokerProbe}; a tagged field of version 2
- * @param majorityEpochMs the result of {@link MajorityClock#findMajorityEpochMs}; a tagged field too
+ * @param majorityEpochMs the wall clock on which most workers agree, or 0; a tagged field too
  */
 public record LeaderHeartbeat(
         List<WorkerId> succession,

@@ -1,6 +1,5 @@
-package dev.attest.membership;
+package dev.attest.runtime;
 
-import dev.attest.runtime.Clock;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -16,14 +15,14 @@ public final class MajorityClock {
         this.clock = clock;
     }
 
-    /** Returns the wall clock on which at least two, and more than half, of {@code members} agree, or 0. */
-    static long findMajorityEpochMs(List<Member> members, long nowMs) {
-        long[] timesMs = members.stream()
-                .mapToLong(member -> member.estimateEpochMs(nowMs))
+    /** Returns the wall clock on which at least two, and more than half, of {@code workerTimesMs} agree. 0 is unknown. */
+    public static long findMajorityEpochMs(List<Long> workerTimesMs) {
+        long[] timesMs = workerTimesMs.stream()
+                .mapToLong(Long::longValue)
                 .filter(timeMs -> timeMs != 0)
                 .sorted()
                 .toArray();
-        int quorumSize = Math.max(2, members.size() / 2 + 1);
+        int quorumSize = Math.max(2, workerTimesMs.size() / 2 + 1);
         for (int first = 0; first + quorumSize <= timesMs.length; first++) {
             if (timesMs[first + quorumSize - 1] - timesMs[first] <= TOLERANCE_MS) {
                 return timesMs[first + quorumSize / 2];
@@ -32,7 +31,7 @@ public final class MajorityClock {
         return 0;
     }
 
-    /** Takes the result of {@link Election#getMajorityOffsetMs}. */
+    /** {@code value} is the majority's wall clock minus this worker's monotonic clock. */
     public void setOffsetMs(OptionalLong value) {
         offsetMs = value;
     }
