@@ -13,3 +13,5 @@ A rebuild can now end inside a snapshot, which a truncated changelog had ruled o
 **Cost.** A task pauses during its snapshot. Under frequent restarts, truncation takes up to two delays.
 
 **Open.** Level 1 has no attributes. Buckets that are already wide stay so: narrowing them needs new digests for every run, and was not attempted.
+
+A [later fix](late-truncation.md) concerns what this one left open.

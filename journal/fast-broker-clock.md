@@ -19,3 +19,5 @@
 **Limit.** Nothing can notice that the producer, the brokers and the worker are wrong together. Timestamps that rise in steps below an hour, and a task's first valid timestamp, look like a slow worker's ordinary input, and do not wait. `MissingEvidenceTest` shows all three.
 
 **Tests.** `ClusterChangeTest.futureTimestampWaitsUntilAFastMajorityOfBrokersIsCorrected` and `idleTimeDoesNotFollowFastBrokers`.
+
+A [later fix](worker-clock-majority.md) concerns what this one left open.

@@ -21,3 +21,5 @@ A periodic comparison with the disk would leave wrong answers until its next pas
 **Limit.** Two flips in one word pass. So does a flip on the heap in a memtable's index, a run's top index, a cached chunk or a block that is being written. No check in the process can cover the JVM's own references or a processor's variables.
 
 **Test.** `RegionDamageTest`. `HeapDamageTest.damagedMemtableIndexHidesNoMember` shows the limit.
+
+A [later fix](flipped-index-bit.md) concerns what this one left open.

@@ -9,3 +9,5 @@
 **Tests.** `CallAbandonmentTest`, `FailedRecordIT.factoryThatHangsIsHeldUntilItReturns`.
 
 **Open.** Queries and dry runs run outside a task's execution, and are not abandoned (`HangingReadIT`).
+
+A [later fix](hanging-read.md) concerns what this one left open.

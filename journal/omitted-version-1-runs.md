@@ -15,3 +15,5 @@
 **Limit.** A run's own count and digest in a version 1 manifest are still taken on the manifest's checksum.
 
 **Tests.** `WrongRunsTest.largeCopyOfVersion1ThatLacksARunFailsItsAudit`, `auditOfAnIntactCopyEndsAtTheLastExpiredEntry`, `ForgedManifestIT`.
+
+A [later fix](unlabeled-runs.md) concerns what this one left open.

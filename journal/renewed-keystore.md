@@ -11,3 +11,5 @@
 **Tests.** `RenewedKeystoreIT`, `CredentialSourceTest`.
 
 **Cost.** Two small file reads per connection. A keystore that is replaced with an unreadable one now stops workers that reconnect. A SASL password that changes in a provider is not read again.
+
+A [later fix](rotated-sasl-password.md) concerns what this one left open.
