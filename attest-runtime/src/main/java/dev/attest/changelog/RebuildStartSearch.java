@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.log.Cursor;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Request;
@@ -37,6 +38,10 @@ public final class RebuildStartSearch implements AutoCloseable {
     /** See {@link CommitReader#isQueued}. */
     public boolean isQueued() {
         return reader != null && reader.isQueued();
+    }
+
+    public Cursor.@Nullable Stall getStall() {
+        return reader == null ? null : reader.getStall();
     }
 
     public long getMinimumEnd() {

@@ -49,6 +49,7 @@ public final class EvidenceVerification {
     private @Nullable String finding;
     private @Nullable Request<Long> endAfterFinding;
     private boolean hasEnded;
+    private boolean hasSearchedOutputs;
     private String awaited = "";
 
     /** Starts to read the consumer group. */
@@ -91,6 +92,10 @@ public final class EvidenceVerification {
         return awaited;
     }
 
+    boolean hasSearchedOutputs() {
+        return hasSearchedOutputs;
+    }
+
     /** Returns a number that grows while the outputs are read. */
     long getProgressCount() {
         return check == null ? 0 : check.getProgressCount();
@@ -109,6 +114,7 @@ public final class EvidenceVerification {
             if (check == null || !check.pollSearches(/* awaitsMarkers= */ true)) {
                 return Status.PENDING;
             }
+            hasSearchedOutputs = true;
             awaited = "the offsets of the consumer group";
             if (!groupOffsets.poll() || !check.pollReceipt(groupOffsets.getResult(), changelogId)) {
                 return Status.PENDING;

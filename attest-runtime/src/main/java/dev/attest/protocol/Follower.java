@@ -117,7 +117,7 @@ public final class Follower implements AutoCloseable {
 
     /** Returns why {@link #getLag} is stale, or null. */
     public Cursor.@Nullable Stall getStall() {
-        return reader == null ? null : reader.getStall();
+        return search != null ? search.getStall() : reader == null ? null : reader.getStall();
     }
 
     /** See {@link CommitReader#estimateLagBytes}. */

@@ -53,6 +53,7 @@ public final class Verifier {
     private String awaited = "";
     private boolean hasFailed;
     private boolean isAwaitingCheckpoint;
+    private boolean isAwaitingBatches;
 
     /** {@code initialAppliedCount} is the follower's count when the copy last was a standby, or 0. */
     public Verifier(
@@ -101,6 +102,20 @@ public final class Verifier {
         return isAwaitingCheckpoint || follower.isAwaitingDisk();
     }
 
+    /** Returns whether the latest poll waited for batches of the changelog or an output, and has read none. */
+    public boolean isAwaitingBatches() {
+        return isAwaitingBatches && lastProgressMs < scheduling.getNowMs();
+    }
+
+    public String describeWait() {
+        return awaited;
+    }
+
+    /** Returns whether the attempt has read all batches that it compares. */
+    public boolean hasComparedBatches() {
+        return evidence.hasSearchedOutputs();
+    }
+
     /** Returns whether Kafka has accepted the claim, the fences and the barrier. */
     public boolean hasAppendedBarrier() {
         return barrier != null && barrier.getOffset() >= 0;
@@ -134,10 +149,12 @@ public final class Verifier {
             waitFor("the check of the topic IDs");
             return null;
         }
+        isAwaitingBatches = true;
         if (!pollTearCheck(passed)) {
             return null;
         }
         EvidenceVerification.Status status = evidence.poll(passed);
+        isAwaitingBatches = !hasComparedBatches();
         if (status != EvidenceVerification.Status.ENDED) {
             hasFailed = status == EvidenceVerification.Status.OBSOLETE;
             waitFor(evidence.describeWait());

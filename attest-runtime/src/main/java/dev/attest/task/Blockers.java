@@ -3,6 +3,7 @@ package dev.attest.task;
 import dev.attest.program.ProcessingException;
 import dev.attest.protocol.Follower;
 import dev.attest.protocol.SessionClaim;
+import dev.attest.protocol.Verifier;
 import dev.attest.runtime.Stall;
 import dev.attest.runtime.Stall.Cause;
 import java.util.Objects;
@@ -67,7 +68,7 @@ final class Blockers {
                 return DISK;
             }
             return acquiring.verifier().hasAppendedBarrier()
-                    ? describeRestore(acquiring.verifier().getFollower(), host.getNowMs())
+                    ? describeRestore(acquiring.verifier(), host.getNowMs())
                     : describeClaim(acquiring.verifier().getClaim());
         }
         if (phase instanceof Phase.Following following) {
@@ -106,7 +107,8 @@ final class Blockers {
                 fault.kind() == Fault.Kind.COPY);
     }
 
-    private Stall describeRestore(Follower follower, long nowMs) {
+    private Stall describeRestore(Verifier verifier, long nowMs) {
+        Follower follower = verifier.getFollower();
         long position = follower.isAuditing() ? follower.getAuditPosition() : follower.getPosition();
         if (position != followerPosition || follower.isQueued()) {
             followerPosition = position;
@@ -116,11 +118,7 @@ final class Blockers {
             return new Stall(Cause.RESTORING, "the copy compares its files of format version 1 with the changelog", 0);
         }
         if (follower.getLag() == 0 && !follower.isAuditing()) {
-            return new Stall(
-                    Cause.RESTORING,
-                    "the copy loads its files, or waits for its barrier or the check of the topics",
-                    0,
-                    true);
+            return new Stall(Cause.RESTORING, "the copy waits for " + verifier.describeWait(), 0, true);
         }
         return nowMs - followerMovedMs < RECENT_MS
                 ? new Stall(Cause.RESTORING, "the copy reads the changelog at offset " + followerPosition, 0)

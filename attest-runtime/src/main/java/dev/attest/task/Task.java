@@ -67,6 +67,7 @@ public final class Task {
     private final LateClaims lateClaims;
     private Phase phase;
     private @Nullable StoreException reportedFailure;
+    private boolean hasBatchReadFailed;
     private long nextClaimMs = Long.MIN_VALUE;
     private long claimedPlacementOffset = -1;
 
@@ -214,6 +215,7 @@ public final class Task {
         copy.setRole(roles.updateRole(isOwner, isPlaced, phase, host.getNowMs()));
         String sharedCause = Halt.findSharedCause(control, context);
         if (!isOwner) {
+            hasBatchReadFailed = false;
             reporter.markProgress();
         }
         if (!isOwner && !phase.holdsClaim()) {
@@ -328,10 +330,7 @@ public final class Task {
             return leavePhase(null, host);
         }
         VerifiedState state = verifier.poll(agreement.listStoredStores());
-        if ((verifier.hasAppendedBarrier()
-                        && !Cursor.Stall.mayBeLocal(verifier.getFollower().getStall())
-                        && (!verifier.isAwaitingDisk() || copy.pollDiskProgress()))
-                || verifier.getClaim().isAwaitingRelease()) {
+        if (isAdvancing(verifier)) {
             reporter.markProgress();
         } else {
             reporter.markWaiting(host.getNowMs());
@@ -357,6 +356,20 @@ public final class Task {
         try (input) {
             return new Running(new ActiveTask(state, agreement, changelogPartition, input, failures, context, host));
         }
+    }
+
+    /** Returns false while the acquisition waits for something that another worker may get. */
+    private boolean isAdvancing(Verifier verifier) {
+        hasBatchReadFailed = (hasBatchReadFailed || (verifier.hasFailed() && verifier.isAwaitingBatches()))
+                && !verifier.hasComparedBatches();
+        Cursor.Stall stall = verifier.getFollower().getStall();
+        // The steps of a repeated attempt are no progress until it passes the read that failed.
+        boolean isFetchBlocked =
+                stall == null ? hasBatchReadFailed || verifier.isAwaitingBatches() : Cursor.Stall.mayBeLocal(stall);
+        return (verifier.hasAppendedBarrier()
+                        && !isFetchBlocked
+                        && (!verifier.isAwaitingDisk() || copy.pollDiskProgress()))
+                || verifier.getClaim().isAwaitingRelease();
     }
 
     private Phase advanceRunning(ActiveTask task, TaskHost host) {

@@ -18,20 +18,20 @@ import org.junit.jupiter.api.Test;
 
 /** One worker's fetches fail, while the broker answers all its other requests. */
 class FailingFetchTest {
+    private static final Application APPLICATION = Application.builder()
+            .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+            .addInput(INPUT, Processors.forward(OUTPUT))
+            .build();
+
+    private final int ownerIndex;
     private final Deployment deployment = new Deployment(1, "input", "output");
     private final DriverWorker owner;
     private final DriverWorker other;
 
     FailingFetchTest() {
-        deployment.deploy(
-                Application.builder()
-                        .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
-                        .addInput(INPUT, Processors.forward(OUTPUT))
-                        .build(),
-                0,
-                1);
+        deployment.deploy(APPLICATION, 0, 1);
         deployment.settle();
-        int ownerIndex = deployment
+        ownerIndex = deployment
                         .readControl()
                         .getTask(0)
                         .isOwner(deployment.getWorker(0).getStatus().id())
@@ -74,5 +74,24 @@ class FailingFetchTest {
         worker.getLog()
                 .getConnection()
                 .setRoutesDown(new Route(Route.Kind.FETCH, new TopicPartition(topic, 0))::equals);
+    }
+
+    /** The returning worker reads small commits, but not the batches that an acquisition compares. */
+    @Test
+    void taskLeavesAWorkerThatCannotReadBatchesDuringItsAcquisition() {
+        deployment.sendToAll("input", "a", 0);
+        deployment.settle();
+        deployment.restartWorker(ownerIndex, APPLICATION);
+        deployment
+                .getWorker(ownerIndex)
+                .getLog()
+                .getConnection()
+                .setRoutesDown(new Route(Route.Kind.ADMIN, new TopicPartition("output", 0))::equals);
+        deployment.scheduler.runFor(8_000);
+
+        deployment.sendToAll("input", "b", 0);
+        deployment.scheduler.runFor(40_000);
+
+        assertThat(deployment.readValues("output", 0)).containsExactly("a", "b");
     }
 }
