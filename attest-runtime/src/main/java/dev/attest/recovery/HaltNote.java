@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.store.RebuildStart;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -53,8 +54,29 @@ enum HaltNote {
                 reason = reason.concat(note.text);
             }
         }
+        replaceReason(log, halt, reason);
+    }
+
+    /** Notes the rebuild start of a reseed before its commit, by which a repeated command recognises that commit. */
+    static void setReseedStart(DamagedLog log, int partition, RebuildStart start) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        if (halt != null) {
+            replaceReason(log, halt, halt.reason().replaceAll(" \\[reseed from [^]]*]", "") + formatStart(start));
+        }
+    }
+
+    static boolean isReseedStart(DamagedLog log, int partition, RebuildStart start) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        return halt != null && halt.reason().contains(formatStart(start));
+    }
+
+    private static String formatStart(RebuildStart start) {
+        return " [reseed from commit " + start.sequence() + ", offset " + start.offset() + "]";
+    }
+
+    private static void replaceReason(DamagedLog log, ControlRecord.Halt halt, String reason) {
         if (!reason.equals(halt.reason())) {
-            log.readBack(log.getControlWriter().append(new ControlRecord.Halt(partition, reason)));
+            log.readBack(log.getControlWriter().append(new ControlRecord.Halt(halt.partition(), reason)));
         }
     }
 }

@@ -1,7 +1,10 @@
 package dev.attest.recovery;
 
 import dev.attest.log.OffsetRange;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Locates an operator's offset in a task's results by the content of the records, since a mirror has other offsets. */
@@ -11,6 +14,8 @@ final class MirrorAlignment {
 
     /** Bounds the search, and so the lag of the input behind the results that it accepts. */
     private static final int MAX_LATER_RESULT_COUNT = 1_000_000;
+
+    private static final int PAGE_RECORD_COUNT = 65_536;
 
     private final TaskResults task;
     private final long offset;
@@ -95,7 +100,39 @@ final class MirrorAlignment {
 
     /** Returns whether the record at the offset has a result that is not among the last {@code replayCount}. */
     boolean repeatsInput(int replayCount) {
+        if (laterResultCount == 0 && earlierInputs.findRecord(0) == null) {
+            // The output can retain less than the input.
+            return hasLaterInputOfLastResults();
+        }
         return laterResultCount > replayCount && isResultOfNextInput(laterResultCount - 1);
+    }
+
+    /** Searches the whole input from the offset on for consecutive IDs with results. A single one can be a duplicate. */
+    private boolean hasLaterInputOfLastResults() {
+        Set<Map.Entry<Integer, String>> ids = new HashSet<>();
+        for (int index = 0; index < MAX_LATER_RESULT_COUNT && task.results().findRecord(index) != null; index++) {
+            RecordSummary result = task.results().getRecord(index);
+            if (result.id() != null) {
+                ids.add(Map.entry(result.keyHash(), result.id()));
+            }
+        }
+        int matchCount = 0;
+        for (long pageOffset = offset; !ids.isEmpty(); ) {
+            List<RecordSummary> page = task.inputs().readRecords(pageOffset, Long.MAX_VALUE, PAGE_RECORD_COUNT);
+            if (page.isEmpty()) {
+                break;
+            }
+            for (RecordSummary input : page) {
+                if (input.id() != null) {
+                    matchCount = ids.contains(Map.entry(input.keyHash(), input.id())) ? matchCount + 1 : 0;
+                }
+                if (matchCount >= Math.min(CONTEXT_RECORD_COUNT, ids.size())) {
+                    return true;
+                }
+            }
+            pageOffset = page.get(page.size() - 1).inputOffset() + 1;
+        }
+        return false;
     }
 
     /** Returns whether the results end at the offset, and the input does not. */

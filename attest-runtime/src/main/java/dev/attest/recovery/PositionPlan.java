@@ -68,6 +68,14 @@ final class PositionPlan {
         }
         if (task != null && isFormer && !keepsOffsets) {
             moveToOtherTopic(task, position, target);
+            if (hasAttributes()) {
+                progress = FormerResults.recordLastResult(
+                        progress,
+                        task.results().findRecord(0),
+                        Math.max(
+                                target.offset(),
+                                InputMoves.getHandover(progress, topic).endOffset()));
+            }
             return;
         }
         if (task != null && isUncertain && (isFormer || !wasMoved)) {
@@ -269,9 +277,7 @@ final class PositionPlan {
             }
         }
         if (replayCount > 0) {
-            boolean lacksEarlierResults = !policy.isMatchConfirmed()
-                    && task.results().findRecord(replayCount) == null
-                    && task.results().getRecord(replayCount - 1).inputOffset() > offset;
+            boolean lacksEarlierResults = !policy.isMatchConfirmed() && !task.reachesOffset(replayCount, offset);
             planReplay(
                     task,
                     offset,

@@ -67,6 +67,7 @@ public final class Reseed {
         TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
         try (StateDirectory directory = log.getEnvironment().lockDirectory(path)) {
             for (int partition : partitions) {
+                completeInterruptedReseed(log, partition);
                 TaskReport.Content content = inspector.inspectTask(partition).content();
                 if (content == null || !content.isComplete()) {
                     log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
@@ -74,6 +75,17 @@ public final class Reseed {
                     writeCopy(log, partition, directory, content, policy);
                 }
             }
+        }
+    }
+
+    /** A command that ended between its commit and its note can have left a disk that the log no longer continues. */
+    private static void completeInterruptedReseed(DamagedLog log, int partition) {
+        CommitHeader last = Repin.needsReseed(log, partition) ? log.findFinalCommit(partition) : null;
+        if (last != null && HaltNote.isReseedStart(log, partition, last.rebuildStart())) {
+            log.applyChange(
+                    "complete the interrupted reseed of task " + partition,
+                    () -> HaltNote.updateNotes(
+                            log, partition, Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED), Set.of()));
         }
     }
 
@@ -149,6 +161,10 @@ public final class Reseed {
                                                         .equals(last.progress().positions())
                                         ? Set.of()
                                         : Set.of(HaltNote.MOVED));
+                        if (Repin.needsReseed(log, partition)) {
+                            HaltNote.setReseedStart(
+                                    log, partition, session.createChain(newest).getNextPosition());
+                        }
                         commitState(session, store, newest, progress);
                         if (!mayNeedRewind) {
                             session.deleteEarlierRecords();

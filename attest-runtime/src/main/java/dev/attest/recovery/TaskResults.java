@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param results newest first
  */
-record TaskResults(TopicPartition input, TopicPartition output, SummaryReader inputs, SummaryReader.Tail results) {
+record TaskResults(
+        TopicPartition input,
+        TopicPartition output,
+        SummaryReader inputs,
+        SummaryReader.Tail results,
+        FormerResults former) {
     /** Returns null for another job, if the results are spread over several partitions, or if retention has removed all. */
     static @Nullable TaskResults findResults(DamagedLog log, int partition, InputProgress progress) {
         ResultFormat format = findFormat(log);
@@ -66,7 +71,11 @@ record TaskResults(TopicPartition input, TopicPartition output, SummaryReader in
         }
         TopicPartition input = new TopicPartition(inputs.get(0), partition);
         return new TaskResults(
-                input, outputPartition, new SummaryReader(log, input, record -> parseInput(format, record)), results);
+                input,
+                outputPartition,
+                new SummaryReader(log, input, record -> parseInput(format, record)),
+                results,
+                FormerResults.fromProgress(progress));
     }
 
     /** Returns null for another job. */
@@ -104,7 +113,10 @@ record TaskResults(TopicPartition input, TopicPartition output, SummaryReader in
     /** Returns the input offset after that of the last result, or 0. */
     long getEndOffset() {
         RecordSummary last = results.findRecord(0);
-        return last == null ? 0 : last.inputOffset() + 1;
+        if (last == null) {
+            return 0;
+        }
+        return former.isLastResult(last) ? former.endOffset() : last.inputOffset() + 1;
     }
 
     /** Returns how many of the last results have input offsets from {@code offset} on. */
@@ -113,11 +125,24 @@ record TaskResults(TopicPartition input, TopicPartition output, SummaryReader in
         for (int count = 0; ; count++) {
             RecordSummary result = results.findRecord(count);
             // An offset that does not decrease belongs to an earlier history of the input.
-            if (result == null || result.inputOffset() < offset || result.inputOffset() >= laterOffset) {
+            if (result == null
+                    || result.inputOffset() < offset
+                    || result.inputOffset() >= laterOffset
+                    || former.isLastResult(result)) {
                 return count;
             }
             laterOffset = result.inputOffset();
         }
+    }
+
+    /**
+     * Returns whether the last {@code count} results, at least 1, are certain to be all from {@code offset} on. Retention
+     * can have deleted earlier ones, and a restarted mirror repeats records.
+     */
+    boolean reachesOffset(int count, long offset) {
+        RecordSummary earlier = results.findRecord(count);
+        return results.getRecord(count - 1).inputOffset() == offset
+                || (earlier != null && (earlier.inputOffset() < offset || former.isLastResult(earlier)));
     }
 
     /** Returns whether {@code records} are the inputs of the last {@code count} results, and no operator has removed one. */

@@ -141,12 +141,16 @@ record Operator(Environment environment, Fleet fleet, History history) {
     private void setOffsets(DamagedLog log, int partition) {
         CommitPoint last = Objects.requireNonNull(history.getLastCommit(partition));
         for (String topic : last.header().progress().positions().keySet()) {
-            MoveInput.movePositions(
-                    log,
-                    List.of(partition),
-                    Map.of(topic, history.getFirstUnprocessed(topic, partition)),
-                    false,
-                    getPolicy());
+            Map<String, Long> offsets = Map.of(topic, history.getFirstUnprocessed(topic, partition));
+            try {
+                MoveInput.movePositions(log, List.of(partition), offsets, false, getPolicy());
+            } catch (IllegalStateException e) {
+                // A mirror has no transaction markers, so only the operator knows that its output is complete.
+                if (!String.valueOf(e.getMessage()).contains("--results-match if the former topic had only")) {
+                    throw e;
+                }
+                MoveInput.movePositions(log, List.of(partition), offsets, false, new ResultPolicy(false, false, true));
+            }
         }
     }
 

@@ -13,10 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.common.TopicPartition;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,14 +34,16 @@ class LargeReseedIT {
             job.runCommand("load", "--import", "--count=4000000", "--seed=987654321")
                     .requireExitCode(0);
             worker.stop();
-            ClusterAdmin.getResult(
-                    admin.deleteRecords(Map.of(new TopicPartition(CHANGELOG, 0), RecordsToDelete.beforeOffset(2)))
-                            .all());
+            ClusterAdmin.getResult(admin.deleteTopics(List.of(CHANGELOG)).all());
+            ClusterAdmin.waitUntil(
+                    "the deletion of " + CHANGELOG,
+                    () -> !ClusterAdmin.getResult(admin.listTopics().names()).contains(CHANGELOG));
             worker.start();
             Awaitility.await()
                     .atMost(Duration.ofMinutes(2))
-                    .until(() -> worker.readLog().contains("Task 0: HALT"));
+                    .untilAsserted(() -> assertThat(worker.readLog()).contains(CHANGELOG + " was recreated"));
             worker.stop();
+            job.runCommand("recover", "repin").requireExitCode(0);
             var workerIds = ClusterAdmin.getResult(admin.listTransactions().all()).stream()
                     .map(listing -> listing.transactionalId())
                     .toList();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -429,6 +431,65 @@ class ResultAlignmentTest extends RecoveryTestBase {
         mirrorAndReseed(olderDisk, 10, 100, 100);
 
         assertThatThrownBy(() -> runAction(moveInput(results.size()))).hasMessageContaining("Reseed from a newer disk");
+    }
+
+    @Test
+    void mirrorThatHasRepeatedRecordsAfterTheStateRefusesTheReplay() {
+        mirrorAndReseed(olderDisk, 10, 100, 100);
+        for (String topic : List.of(input, OUTPUT)) {
+            var records = readTopic(topic);
+            records.subList(records.size() - 40, records.size())
+                    .forEach(record -> environment
+                            .cluster()
+                            .append(new ProducerRecord<>(
+                                    topic, 0, Math.max(0, record.timestamp()), record.key(), record.value())));
+        }
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size())))
+                .hasMessageContaining("Reseed from a newer disk");
+    }
+
+    @Test
+    void secondMirrorReplaysNoResultOfTheFirstCluster() {
+        for (int count = 0; count < 2; count++) {
+            mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+            runAction(RecoveryTestBase::setCopiesAside);
+            runAction(moveInput(readTopic(OUTPUT).size()));
+            runAction(RecoveryTestBase::resumeTask);
+            machine.setEnabled(true);
+            runFor(20_000);
+            stopWorker();
+        }
+
+        runAndCheckResults();
+    }
+
+    @Test
+    void mirrorRefusesTheFirstOffsetIfLaterRecordsHaveResults() {
+        environment
+                .getPartition(OUTPUT, 0)
+                .deleteBefore(readTopic(OUTPUT).get(500).offset());
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+
+        assertThatThrownBy(() -> runAction(moveInput(0))).hasMessageContaining("is already in the state");
+    }
+
+    @Test
+    void reseedThatEndsAfterItsCommitIsCompletedWithoutTheDisk() {
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+        var append = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.Halt(0, readLastHaltReason().replace(" [reseeded]", "")));
+        assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
+        Consumer<DamagedLog> move = moveInput(readTopic(OUTPUT).size());
+        assertThatThrownBy(() -> runAction(move)).hasMessageContaining("Reseed it first");
+
+        runAction(StateDisk.createEmpty(2), RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(move);
+        runAction(RecoveryTestBase::resumeTask);
+
+        runAndCheckResults();
     }
 
     @Test
